@@ -60,15 +60,15 @@ class GatedStore(LocalObjectStore):
         return StepDone(pieces, 1, deferred_data=data)
 
 
-def commit_two_versions(storage, run=asyncio.run):
+def commit_two_versions(storage, run=asyncio.run, membership=None, replicas=None):
     compile_kernels()
-    membership = Membership(RANGE_COUNT, 0, 0.0)
+    membership = membership or Membership(RANGE_COUNT, 0, 0.0)
     record = open_view_record(storage, read_view_snapshot(storage.metadata), DEFINITION, 1)
     store = ViewStore(storage, record, DEFINITION.plan, membership)
     worker = Worker(SimpleNamespace(request=storage.objects.run_step), None)
     chain = VersionChain(
         store,
-        ReplicaSet(DEFINITION, membership),
+        replicas or ReplicaSet(DEFINITION, membership),
         [ReplicaState(worker, ReplicaId(1, RANGE_COUNT, index), 0, False) for index in range(RANGE_COUNT)],
         AccessController(DEFINITION, membership, Config.model_construct(sources={})),
         StragglerDetector(membership),
@@ -160,3 +160,20 @@ def test_failed_commit_does_not_discard_a_cancellation(tmp_path):
 
     run_step, storage.objects.run_step = storage.objects.run_step, block_successor
     commit_two_versions(storage, lambda coroutine: asyncio.run(cancel_chain(coroutine)))
+
+
+def test_successor_leaves_a_worker_that_was_demoted_during_its_parent(tmp_path):
+    storage, membership = create_storage(tmp_path), Membership(RANGE_COUNT, 0, 0.0)
+
+    async def block_successor(request, reply_type):
+        membership.demote_worker(None)
+        reply = await run_step(request, reply_type)
+        return reply if request.target.sequence == 1 else await asyncio.Event().wait()
+
+    run_step, storage.objects.run_step = storage.objects.run_step, block_successor
+    replicas = SimpleNamespace(has_standby=lambda range_index: True)
+    with pytest.raises(TransientError, match="is slow"):
+        commit_two_versions(
+            storage, lambda chain: asyncio.run(asyncio.wait_for(chain, 30)), membership, replicas
+        )
+    assert read_view_snapshot(storage.metadata).records[1].version == 1

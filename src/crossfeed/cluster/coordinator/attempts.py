@@ -7,6 +7,7 @@ failed attempt with a committed one. Its next request has an older base, to whic
 """
 
 import asyncio
+import functools
 import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.coordinator import transitions
 from crossfeed.cluster.coordinator.access import AccessController, StepAccess
+from crossfeed.cluster.coordinator.membership import Worker
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.scheduling import Schedule, StepInput
 from crossfeed.cluster.coordinator.step_runner import get_straggler_timeout, run_step
@@ -133,8 +135,10 @@ class VersionChain:
         handle_commit: Callable[[], None],
     ) -> None:
         """Commit `first`, and the successors that become due while their parents are being committed."""
+        fallback_workers = {item.worker for item in self.runners if self.stragglers.is_demoted(item.worker)}
         with ExitStack() as attempts:
-            version: _ComputedVersion | None = await self._compute_version(attempts, base, first)
+            compute_version = functools.partial(self._compute_version, attempts, fallback_workers)
+            version: _ComputedVersion | None = await compute_version(base, first)
             for remaining_count in reversed(range(_MAX_CHAIN_LENGTH if len(first.accesses) == 1 else 1)):
                 if version is None:
                     break
@@ -144,7 +148,7 @@ class VersionChain:
                     delay = parent.started_at + self.config.version_interval_seconds - time.monotonic()
                     await asyncio.wait([commit], timeout=delay if remaining_count else None)
                     if not commit.done() and (planned := await plan_successor(parent.record)):
-                        version = await self._compute_version(attempts, parent.record, planned)
+                        version = await compute_version(parent.record, planned)
                 except asyncio.CancelledError:
                     commit.cancel()  # It may wait for the metadata store for as long as that is cut off.
                     # An error of `commit` must not replace the cancellation, or the caller would retry.
@@ -158,7 +162,7 @@ class VersionChain:
             runner.set_head(self.store.record.manifest)
 
     async def _compute_version(
-        self, attempts: ExitStack, base: ViewRecord, planned: PlannedVersion
+        self, attempts: ExitStack, fallback_workers: set[Worker], base: ViewRecord, planned: PlannedVersion
     ) -> _ComputedVersion:
         started_at, attempt_id = time.monotonic(), attempts.enter_context(self.store.start_attempt())
         target = self.store.get_target(attempt_id, len(self.runners), base.manifest)
@@ -180,7 +184,13 @@ class VersionChain:
             # A retry is not forwarded, so that the peers of a worker that is cut off can report it.
             may_forward = self.state.delayed_since is None
             results = await run_step(
-                workers, requests, timeout, self.replicas.has_standby, self.stragglers, may_forward
+                workers,
+                requests,
+                timeout,
+                self.replicas.has_standby,
+                self.stragglers,
+                may_forward,
+                fallback_workers,
             )
             record = self.access.add_results(transitions.add_step_results(record, results), access, results)
             name_prefix = attempt_id.get_object_name(record.build, f"{index}-bundle")

@@ -3,7 +3,7 @@
 import asyncio
 import statistics
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator.membership import Worker
@@ -50,11 +50,13 @@ async def run_step(
     has_standby: Callable[[int], bool],
     stragglers: StragglerDetector,
     may_forward: bool = False,
+    fallback_workers: Collection[Worker] = (),
 ) -> list[StepDone]:
     """Send each worker its request, and return the replies. The first failure ends the wait.
 
     Every `straggler_timeout` seconds, the workers are asked whether one of them is the cause of the wait.
-    That ends the wait too, once `has_standby` is true for its range index. So does a worker's demotion.
+    That ends the wait too, once `has_standby` is true for its range index. So does a worker's demotion,
+    except for `fallback_workers`, which were chosen in spite of theirs.
 
     With `may_forward`, the first worker of each group forwards the others' requests. The coordinator's
     messages then grow only with the square root of the ranges.
@@ -83,7 +85,7 @@ async def run_step(
     replies = [asyncio.ensure_future(run_ranges(group)) for group in groups]
     late_seconds = _LATE_SECONDS + _LATE_SECONDS_PER_RANGE * len(workers)
     all_replies = asyncio.gather(*replies)
-    undemoted_indexes = [index for index, worker in enumerate(workers) if not stragglers.is_demoted(worker)]
+    undemoted_indexes = [index for index, worker in enumerate(workers) if worker not in fallback_workers]
     try:
         check_at = time.monotonic() + straggler_timeout
         while not (await asyncio.wait([all_replies], timeout=min(late_seconds, straggler_timeout)))[0]:
