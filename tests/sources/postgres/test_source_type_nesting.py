@@ -11,6 +11,7 @@ from tests.sources.postgres.test_source_types import load_pairs
 
 # Each of these is `a`.
 EXPRESSIONS = [
+    "list_zip([id], [a])[1][2]",
     *("{X: a, y: 'y'}.x", "{x: a}['x']", "row(id, a)[2]", "struct_extract(struct_pack(a), 'a')"),
     *("{s: {l: [a]}}.s.l[1]", "[{x: b}, {x: a}][2].x", "struct_insert({y: b}, x := a).x"),
     *("(MAP {1: a})[1]", "map_values(MAP {'k': a})[1]", "map_entries(MAP {'k': a})[1].value"),
@@ -28,8 +29,8 @@ QUERIES = [
     "SELECT id, x FROM (FROM pairs, unnest([[a]]) t(l)), unnest(l) u(x)",
     "SELECT id, (SELECT {x: q.a} FROM pairs q WHERE q.id = p.id).x AS x FROM pairs p",
 ]
-TEXTS = ["{x: a, y: a::TEXT}.y", "{x: a}.x || ''", "list_zip([a])[1][1]::TEXT", "trim(list_zip([a])[1][1])"]
-UNKNOWN_VALUES = ["list_zip([a])[1][1]", "coalesce({x: a}, {x: 'y'}).x"]
+TEXTS = ["{x: a, y: a::TEXT}.y", "{x: a}.x || ''", "list_mode([a])::TEXT", "trim(list_mode([a]))"]
+UNKNOWN_VALUES = ["list_mode([a])", "coalesce({x: a}, {x: 'y'}).x"]
 COMPARISONS = "SELECT id, x = 'paid', x > 'paid' FROM ({}) t"
 
 

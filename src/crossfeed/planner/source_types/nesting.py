@@ -16,7 +16,7 @@ from crossfeed.planner.source_types.terms import Term, TermBuilder, get_operator
 from crossfeed.planner.syntax import Node, build_refusal
 
 # Names are without the prefix `list_` or `array_`.
-_CONSTRUCTORS = {"row", "struct_pack", "struct_insert", "struct_update"}
+_CONSTRUCTORS = {"row", "zip", "struct_pack", "struct_insert", "struct_update"}
 _MEMBER_ACCESSES = {"STRUCT_EXTRACT", "ARRAY_EXTRACT", "struct_extract", "struct_extract_at", "extract"}
 _MAP_MEMBERS = {"map_keys": "key"} | dict.fromkeys(
     ("map_values", "map_extract", "map_extract_value", "element_at"), "value"
