@@ -1,0 +1,37 @@
+# The fault matrix after the correctness fixes
+
+docs/fault-tests.md has the steady phase at commit a1ce0f0: 92 of 93 faults kept their limit, and all 157 sampled versions and 74 of the export were exact.
+The machine had no idle core for much of that time, so the runs had a raised scheduling priority. The phases `backfill` and `compaction`, and
+`--access prefilter`, were not repeated.
+
+The runs found [a coordinator that never returned to standby](deposed-coordinator-ignores-cancellation.md), and four causes of
+[LIMIT-6](limit-6-worker-on-a-slow-link.md).
+
+## The matrix of release 0.1.0
+
+The whole cluster ran on one 8-core machine, and the sources and their load on a second:
+
+```sh
+crossfeed fault-test --sources HOST:6000 --workers 3 --query-shards 2 --export --duration 15 \
+    --orders 1000000 --shipments 300000 --order-rate 38000 --shipment-rate 2000 kill:worker pause:worker:30
+```
+
+Pauses lasted 30 s. Other faults lasted 15 s under steady load, and otherwise 10 s. The load reached 35,100 to 40,040 changes/s.
+No check was violated.
+
+Maximum lag in seconds, under steady load / during compaction / with `--access prefilter`:
+
+| Target | `kill` | `pause` | `partition` | `drop-sent` | `drop-received` | `empty-disk` | `old-disk` |
+|---|---|---|---|---|---|---|---|
+| `coordinator` | 5.6 / 6.2 / 4.9 | 6.2 / 4.9 / 4.6 | 6.6 / 5.4 / 4.8 | 7.0 / 5.4 / 4.4 | 7.0 / 5.8 / 5.6 | 6.7 / 4.5 / 5.0 | 6.0 / 4.7 / 5.0 |
+| `worker` | 3.1 / 1.8 / 1.4 | 4.8 / 4.2 / 4.0 | 4.1 / 4.8 / 4.3 | 4.4 / 5.0 / 5.1 | 4.7 / 5.3 / 5.1 | 4.4 / 2.2 / 2.0 | 2.1 / 1.5 / 2.0 |
+| `capture-erp` | 5.8 / 4.2 / 6.9 | 5.5 / 4.5 / 6.9 | 4.9 / 5.0 / 8.0 | 5.1 / 5.4 / 8.1 | 5.5 / 5.1 / 8.3 | 4.2 / 5.1 / 7.8 | 5.9 / 5.3 / 7.1 |
+| `compactor` | 1.3 / 1.2 / 1.8 | 1.4 / 1.2 / 1.6 | 1.4 / 1.7 / 1.7 | 1.4 / 1.3 / 1.6 | 1.5 / 1.4 / 1.5 | 1.4 / 1.4 / 1.3 | 1.4 / 1.3 / 1.7 |
+| `gateway` | 1.8 / 1.1 / 1.4 | 3.6 / 2.9 / 3.4 | 3.0 / 2.9 / 3.3 | 3.1 / 3.0 / 3.1 | 3.1 / 3.2 / 2.8 | 1.7 / 1.4 / 1.7 | 1.7 / 1.3 / 1.6 |
+| `query` | 1.8 / 1.3 / 1.6 | 1.5 / 1.3 / 1.6 | 1.4 / 2.0 / 1.6 | 1.6 / 1.1 / 1.6 | 1.7 / 1.2 / 1.7 | 1.8 / 1.2 / 1.7 | 1.7 / 1.1 / 1.6 |
+| `exporter` | 1.9 / 1.3 / 1.8 | 2.0 / 1.2 / 1.8 | 1.8 / 1.2 / 1.7 | 2.0 / 1.1 / 1.6 | 2.4 / 1.0 / 1.5 | 1.9 / 1.1 / 1.5 | 1.7 / 1.1 / 2.2 |
+| `etcd` (the leader) | 3.4 / 2.7 / 3.5 | 3.0 / 2.6 / 4.7 | 3.5 / 3.7 / 4.8 | 2.8 / 4.3 / 8.6 | 6.3 / 7.4 / 6.5 | 3.0 / 2.9 / 3.1 | 3.2 / 3.2 / 3.2 |
+| `minio` | 1.6 / 1.4 / 2.1 | 16.9 / 13.4 / 17.4 | 13.8 / 5.8 / 5.2 | 4.4 / 7.5 / 6.5 | 7.7 / 7.5 / 7.0 | 1.9 / 1.4 / 2.5 | 1.9 / 1.4 / 2.7 |
+
+`--access prefilter` maintains two views, and its figures are with query nodes, exporters or four MinIO nodes only where
+those are the target. 8 cores are too few for all of them at once: a partitioned coordinator then costs **14.1 s**.
