@@ -3,6 +3,8 @@
 import asyncio
 from collections import Counter
 
+import pytest
+
 from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet
@@ -94,7 +96,8 @@ def test_demoted_worker_gives_up_its_range_and_no_copy_moves():
     asyncio.run(demote_worker())
 
 
-def test_demoted_worker_does_not_run_while_its_standby_catches_up():
+@pytest.mark.parametrize("exclude_worker", [Membership.demote_worker, Membership.quarantine_worker])
+def test_demoted_worker_does_not_run_while_its_standby_catches_up(exclude_worker):
     async def demote_worker():
         cluster, head = Cluster(range_count=2), ManifestRef(9, "later")
         for _ in range(2):
@@ -106,7 +109,7 @@ def test_demoted_worker_does_not_run_while_its_standby_catches_up():
         await asyncio.sleep(2.1)  # Standbys do not follow during a slow chain of versions.
         for runner in runners:
             runner.set_head(head)
-        cluster.membership.demote_worker((demoted := runners[0].worker).address)
+        exclude_worker(cluster.membership, (demoted := runners[0].worker).address)
         while not (runners := cluster.replicas.find_runners(head)):
             await asyncio.sleep(0.01)
         assert demoted not in [runner.worker for runner in runners]

@@ -91,8 +91,10 @@ def test_forwarded_step_takes_one_message_per_group(may_forward, expected_messag
     assert len(messages) == expected_message_count
 
 
-@pytest.mark.parametrize("is_demoted", [False, True])
-def test_demoted_worker_cannot_have_its_peer_quarantined(is_demoted):
+@pytest.mark.parametrize(("is_demoted", "is_fallback"), [(False, False), (True, False), (True, True)])
+def test_demoted_worker_cannot_have_its_peer_quarantined(is_demoted, is_fallback):
+    """Unless the retry would run on it again."""
+
     async def report_peer(message, reply_type):
         raise PeerUnreachableError("the connection was lost", Address("worker", 1))
 
@@ -101,6 +103,7 @@ def test_demoted_worker_cannot_have_its_peer_quarantined(is_demoted):
     membership = Membership(1, 1, 0.0)
     if is_demoted:
         membership.demote_worker(worker.address)
+    arguments = [worker], [request], 600, lambda _: True, StragglerDetector(membership)
     with pytest.raises(TransientError) as raised:
-        asyncio.run(run_step([worker], [request], 600, lambda _: True, StragglerDetector(membership)))
-    assert isinstance(raised.value, PeerUnreachableError) != is_demoted
+        asyncio.run(run_step(*arguments, fallback_workers=[worker] * is_fallback))
+    assert isinstance(raised.value, PeerUnreachableError) == (is_fallback or not is_demoted)

@@ -1,11 +1,14 @@
 """What the status shows after the coordinator's own restart or stall."""
 
+import asyncio
 import time
 from types import SimpleNamespace
 
 import pytest
+import urllib3
 
-from crossfeed.cluster.coordinator.membership import Membership
+from crossfeed.cluster.coordinator.membership import Membership, Worker
+from crossfeed.config.monitoring import MonitoringConfig
 from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address
 from crossfeed.monitoring import monitor as monitor_module
@@ -13,6 +16,7 @@ from crossfeed.monitoring.monitor import Monitor
 from crossfeed.monitoring.node_history import NodeHistory
 from crossfeed.monitoring.report import BuildStatus, NodeStatus, PipelineStatus
 from crossfeed.monitoring.sampler import RateEstimator, StatusSampler
+from crossfeed.monitoring.server import bind_server
 from crossfeed.storage.metadata_store import ABSENT, SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.pipeline_storage import PipelineStorage
@@ -81,3 +85,24 @@ def test_monitor_continues_the_stored_status(storage, monkeypatch):
     monitor._publish_status()
     monitor._sample_status("")
     assert monitor.status.views[0].last_served_version == 3
+
+
+@pytest.mark.parametrize(
+    ("is_lease_overdue", "has_lost_worker", "expected"),
+    [(True, True, 503), (True, False, 200), (False, True, 200)],
+)
+def test_coordinator_that_may_have_a_successor_is_not_active(
+    storage, is_lease_overdue, has_lost_worker, expected
+):
+    membership, monitor = Membership(2, 0, 0), create_monitor(storage)
+    monitor._sample_status("")
+    monitor.attach_coordinator(Address("127.0.0.1", 1), lambda: membership, lambda: storage.metadata)
+    membership.workers = [Worker(SimpleNamespace(closed=asyncio.Event()), Address("a", i)) for i in range(2)]
+    membership.refresh()
+    if has_lost_worker:
+        membership.workers.pop()
+    membership.is_lease_overdue = is_lease_overdue
+    with bind_server(MonitoringConfig(listen="127.0.0.1:0")) as server:
+        status = urllib3.request("GET", f"{server.start_serving(monitor)}health/active").status
+        server.shutdown()
+    assert status == expected

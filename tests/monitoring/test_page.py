@@ -25,6 +25,7 @@ class CountingMonitor:
     is_live = True
     has_recent_sample = True
     is_running = True
+    may_have_successor = False
 
     def __init__(self):
         self._versions = itertools.count(1)

@@ -96,6 +96,10 @@ class Monitor:
     def has_recent_sample(self) -> bool:
         return time.monotonic() - self._sampled_at < _MAX_SAMPLE_AGE
 
+    @property
+    def may_have_successor(self) -> bool:
+        return (membership := self._get_membership()) is not None and membership.may_have_successor()
+
     def attach_coordinator(
         self,
         address: Address,

@@ -124,6 +124,8 @@ class _RequestHandler(BaseHTTPRequestHandler):
                 return HTTPStatus.OK, CONTENT_TYPE_PLAIN_0_0_4, format_metrics(status)
             case "/health/live":
                 return _create_health_response([] if monitor.is_live else ["the event loop is blocked"])
+            case "/health/active" if monitor.may_have_successor:
+                return _create_health_response(["another coordinator may have taken over"])
             case "/health/active":
                 return _create_health_response([] if status.is_running else ["this coordinator is a standby"])
             case "/health/fresh":

@@ -59,6 +59,10 @@ class Worker:
     quarantined_until: float = 0.0
 
     @property
+    def is_quarantined(self) -> bool:
+        return time.monotonic() <= self.quarantined_until
+
+    @property
     def is_connected(self) -> bool:
         return not self.connection.closed.is_set()
 
@@ -106,6 +110,7 @@ class Membership:
         self._started_at = time.monotonic()
         self._workers_changed_at: float | None = None
         self._max_worker_count = 0
+        self.is_lease_overdue = False
         self._demoted_until: dict[Address, float] = {}
         self._compactor_demoted_until: dict[Connection, float] = {}
         self._is_signal_pending = False
@@ -224,7 +229,7 @@ class Membership:
         is_arriving = worker_count < self.range_count and stable_seconds < _WORKER_ARRIVAL_TIMEOUT
         if self._usable_workers is None and is_arriving:
             return
-        usable = [worker for worker in self.workers if worker.quarantined_until < now] or list(self.workers)
+        usable = [worker for worker in self.workers if not worker.is_quarantined] or list(self.workers)
         if usable != self._usable_workers:
             self._usable_workers = usable
             self._balanced_counts.clear()
@@ -239,6 +244,10 @@ class Membership:
             return False
         has_timed_out = time.monotonic() - self._started_at > _FIRST_CONNECTION_TIMEOUT
         return self._workers_changed_at is not None or has_timed_out
+
+    def may_have_successor(self) -> bool:
+        """An outage of the metadata store also prevents renewals, but no worker leaves because of it."""
+        return self.is_lease_overdue and len(self.workers) < self._max_worker_count
 
     def has_lost_most_workers(self) -> bool:
         """Return whether under half of the most that were connected are left, or none has come in time."""

@@ -250,6 +250,8 @@ class ReplicaSet:
         if primary and primary.is_warm(head, self._committed_at, _MAX_WAIT_FOR_PRIMARY):
             return primary if is_primary_ready else None
         ready = [state for state in states.values() if state.is_ready(head)]
+        if primary and primary.head is not None and not primary.worker.is_quarantined:
+            ready = [state for state in ready if not state.worker.is_quarantined]
         if primary and primary.is_catching_up(_MAX_WAIT_AFTER_DEMOTION):
             # A step that starts on a demoted worker is not abandoned for that worker's slowness.
             ready = [state for state in ready if not self._membership.is_demoted(state.worker)]

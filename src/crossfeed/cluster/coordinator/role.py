@@ -113,6 +113,7 @@ class _ActiveCoordinator:
             while True:
                 self._lease.check()
                 self._membership.refresh()
+                self._membership.is_lease_overdue = self._may_have_standby and self._lease.is_overdue()
                 if self._may_have_standby and self._membership.is_isolated():
                     raise TransientError("no other node can reach this coordinator")
                 self._release_unknown_replicas()

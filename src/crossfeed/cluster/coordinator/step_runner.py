@@ -66,7 +66,8 @@ async def run_step(
         try:
             return await worker.connection.request(requests[index], StepDone)
         except PeerUnreachableError as error:
-            if error.address != worker.address and stragglers.is_demoted(worker) and has_standby(index):
+            is_replaceable = worker not in fallback_workers and has_standby(index)
+            if error.address != worker.address and stragglers.is_demoted(worker) and is_replaceable:
                 # Its own link is the likelier cause, and the peer may hold its standby.
                 raise TransientError(f"the worker at {worker.address} is slow: {error}") from error
             raise

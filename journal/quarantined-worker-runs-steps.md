@@ -1,0 +1,13 @@
+# An unreachable worker kept running steps beside two slow ones
+
+**Found by:** the independent tester of takeovers.
+
+**Symptom:** Two of three workers had a slow route to the object store, and the third accepted no connection from them. No version was published for the 70 s of that cut.
+
+**Cause:** While the new primary was slow to catch up, any ready replica ran the range, including the quarantined worker's. After the fix of
+[LIMIT-6](limit-6-worker-on-a-slow-link.md), the demoted workers' reports did not even start the quarantine.
+
+**Fix:** The report of a worker that was chosen in spite of its demotion counts. A quarantined worker runs a range only while its new primary has not loaded it.
+The same three faults now cost 39 s.
+
+**Tests:** `test_demoted_worker_cannot_have_its_peer_quarantined`, `test_demoted_worker_does_not_run_while_its_standby_catches_up`
