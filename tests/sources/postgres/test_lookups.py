@@ -8,9 +8,12 @@ import pytest
 
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import TransientError
+from crossfeed.model.predicates import Comparison
+from crossfeed.sources.postgres.snapshot_reader import SnapshotReader
 from crossfeed.testbed.proxy import Proxy
 from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 from tests.sources.postgres.history import ONE_SNAPSHOT, index_rows, retain_history
+from tests.sources.predicates import with_predicate
 from tests.waiting import wait_until
 
 HOLDERS = (
@@ -261,6 +264,54 @@ def test_bounds_and_constraints_after_the_position_hide_no_rows(database, statem
     with retain_history(database, "parts", limits=ONE_SNAPSHOT) as replica:
         database.execute(f"DELETE FROM parts; {statement}")
         assert replica.assert_lookup(replica.tables["parts"], {"id": [1, 21]}) == 2
+
+
+@pytest.mark.parametrize(
+    ("preparation", "statement"),
+    [
+        ("", "ALTER TABLE parts ALTER a SET NOT NULL"),
+        ("", "ALTER TABLE low ALTER a SET NOT NULL"),
+        ("", "ALTER TABLE low ADD UNIQUE (b, mood)"),
+        (
+            "ALTER TABLE parts ADD CONSTRAINT c NOT NULL a NOT VALID",
+            "ALTER TABLE parts VALIDATE CONSTRAINT c",
+        ),
+    ],
+)
+def test_constraint_that_the_snapshot_violates_fails_the_lookup(database, preparation, statement):
+    create_parts(database)
+    database.execute(f"INSERT INTO parts VALUES (2, NULL, 3, 'sad'); {preparation}")
+    with retain_history(database, "parts", limits=ONE_SNAPSHOT) as replica:
+        database.execute(f"DELETE FROM parts WHERE id = 2; {statement}")
+        table = with_predicate(replica.tables["parts"], Comparison("a", "IS NULL"))
+        with pytest.raises(TransientError, match="altered"):
+            replica.assert_lookup(table, {"id": [2]})
+
+
+def test_unique_index_that_is_created_during_a_lookup_fails_it(orders, monkeypatch):
+    def create_index_and_fetch_rows(*arguments):
+        monkeypatch.undo()
+        orders.execute("CREATE UNIQUE INDEX ON orders (amount, note)")
+        return SnapshotReader.fetch_rows(*arguments)
+
+    with retain_history(orders, "orders", limits=ONE_SNAPSHOT) as replica:
+        monkeypatch.setattr(SnapshotReader, "fetch_rows", create_index_and_fetch_rows)
+        with pytest.raises(TransientError, match="altered"):
+            replica.assert_lookup(replica.tables["orders"], ALL_IDS)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ALTER TABLE archive INHERIT orders",
+        "ALTER TABLE orders ADD unused int NOT NULL DEFAULT 0; CREATE INDEX ON orders (amount)",
+    ],
+)
+def test_child_or_unused_column_added_after_the_position_has_no_effect(orders, statement):
+    orders.execute("CREATE TABLE archive (LIKE orders INCLUDING ALL); INSERT INTO archive VALUES (500)")
+    with retain_history(orders, "orders", limits=ONE_SNAPSHOT) as replica:
+        orders.execute(statement)
+        assert replica.assert_lookup(replica.tables["orders"], ALL_IDS) == 100
 
 
 def test_pages_follow_the_collation_and_include_keys_that_the_snapshot_lacks(database):

@@ -107,12 +107,9 @@ class Lookups:
                 if compensation.changes.truncate:
                     yield connection, None, compensation
                     return
-                yield (
-                    connection,
-                    SnapshotReader(connection, snapshot.name, self._schema.catalog, table),
-                    compensation,
-                )
-                connection.query("COMMIT")
+                reader = SnapshotReader(connection, snapshot.name, self._schema.catalog, table)
+                yield connection, reader, compensation
+                reader.end_transaction()
         except SnapshotEndedError:
             snapshot.holder.is_open = False
             raise self._build_history_error(position) from None

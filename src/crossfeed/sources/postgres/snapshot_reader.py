@@ -3,6 +3,9 @@
 A snapshot does not protect against DDL. After TRUNCATE or a rewrite the table appears empty in it, and names
 of tables, columns and enum values always have their present meaning. So the reader locks the table, and then
 compares the catalog rows that the snapshot shows with what the server's caches have now.
+
+The server also plans with the present catalog, whose constraints the snapshot's rows need not satisfy. The
+reader disables the inferences that have a setting, and rejects the snapshot if any other constraint differs.
 """
 
 from collections.abc import Sequence
@@ -11,6 +14,7 @@ import msgspec
 import numpy as np
 import psycopg
 import pyarrow as pa
+from psycopg import sql
 
 from crossfeed.columnar.arrays import Mask
 from crossfeed.model.errors import TransientError
@@ -42,6 +46,23 @@ SELECT set_config('enable_partition_pruning', 'off', true) FROM pg_partition_tre
 WHERE level > 0
     AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relid AND inhparent = parentrelid AND xmax = 0)
 """
+# A unique index ends a join at a key's first match, and NOT NULL reduces IS NULL to false. CHECK constraints
+# count only with `constraint_exclusion`, and foreign keys only for estimates.
+_CONSTRAINTS_QUERY = """
+WITH columns AS (
+    SELECT attrelid, attnum, attnotnull FROM pg_attribute
+    WHERE attrelid IN ({oids}) AND attname = ANY({names}::name[]))
+SELECT sha256(textsend(string_agg(DISTINCT definition, ' ' ORDER BY definition))) FROM (
+    SELECT (attrelid, attnum)::text FROM columns WHERE attnotnull
+    UNION ALL
+    SELECT (indrelid, indkey, indnkeyatts, indclass, indcollation, indimmediate, indexprs, indpred)::text
+    FROM pg_index WHERE indrelid IN ({oids}) AND indisunique AND indisvalid
+    UNION ALL
+    SELECT (conrelid, contype, conkey)::text
+    FROM columns JOIN pg_constraint ON conrelid = attrelid AND attnum = ANY(conkey)
+    WHERE convalidated AND contype NOT IN ('c', 'f')
+) AS constraints(definition)
+"""
 _ENUM_CONDITION = """(
 SELECT labels IS NOT DISTINCT FROM (
     SELECT array_agg(label) FROM unnest(enum_range(NULL::{name})::text[]) AS label WHERE label = ANY(labels))
@@ -59,7 +80,7 @@ class TableAlteredError(TransientError):
 
 
 class SnapshotReader:
-    """Begins a transaction on `connection`, which the caller ends. `catalog` describes `table`."""
+    """Begins a transaction on `connection`, which `end_transaction` ends. `catalog` describes `table`."""
 
     def __init__(
         self, connection: Connection, snapshot_name: str, catalog: Catalog, table: TableSchema
@@ -68,13 +89,13 @@ class SnapshotReader:
         self._catalog = catalog
         self._table = table
         self._decoder = RowDecoder(connection.context.label, table, catalog.resolve_column_types(table.name))
-        self._quoted_table = quote_table_name(table.name)
+        # A child or partition that joined after the snapshot may have had rows in it.
+        is_partitioned = catalog.tables[table.name].root.kind == "p"
+        self._quoted_table = ("" if is_partitioned else "ONLY ") + quote_table_name(table.name)
         columns = ", ".join(quote_identifier(column.name) for column in table.value_columns)
         self._selection = f"SELECT {columns} FROM {self._quoted_table}"
-        oids = self._import_snapshot(snapshot_name)
-        # A partition that was attached after the snapshot may have had rows in it.
-        is_partitioned = catalog.tables[table.name].root.kind == "p"
-        self._scope = f"tableoid IN ({', '.join(map(str, oids))})" if is_partitioned else "true"
+        self._oid_list = ", ".join(map(str, self._import_snapshot(snapshot_name)))
+        self._scope = f"tableoid IN ({self._oid_list})" if is_partitioned else "true"
         predicate = format_predicate(connection, table, self._decoder.column_types)
         # The log has no changes to the rows that the publication omits, so those cannot be made exact.
         self._predicate = f"{predicate} AND {catalog.get_filter(table.name).condition}"
@@ -114,6 +135,30 @@ class SnapshotReader:
         )
         return msgspec.structs.replace(key_range, upper=bounds[0][0] if bounds else None)
 
+    def end_transaction(self) -> None:
+        """Raise `TableAlteredError` if a plan may have used a constraint that the snapshot lacks.
+
+        This cannot be checked earlier, because the reader's lock does not block CREATE UNIQUE INDEX.
+        """
+        names = [
+            name
+            for name in self._catalog.tables[self._table.name].columns
+            if name in self._table.value_names or quote_identifier(name) in self._predicate
+        ]
+        query = _CONSTRAINTS_QUERY.format(
+            oids=self._oid_list, names=sql.Literal(names).as_string(self._connection)
+        )
+        earlier, _, present, _ = self._connection.fetch_results(f"{query}; COMMIT AND CHAIN; {query}; COMMIT")
+        if earlier.get_value(0, 0) != present.get_value(0, 0):
+            raise self._build_altered_error()
+
+    def _build_altered_error(self) -> TableAlteredError:
+        return TableAlteredError(
+            f"{self._connection.context.label}: table {self._table.name!r} was truncated, rewritten or "
+            "altered after the position of a lookup, which can be repeated once the log has passed "
+            "that change"
+        )
+
     def _select_rows(self, condition: str, parameters: Sequence[bytes] = ()) -> pa.Table:
         columns_sql = self._decoder.format_select_list()
         statement = f"SELECT {columns_sql} FROM {self._quoted_table} WHERE {self._scope} AND {condition}"
@@ -129,10 +174,6 @@ class SnapshotReader:
             None, (find_enum_type(column.type_oid, self._catalog.types) for column in columns)
         )
         condition = " AND ".join(["true", *map(_format_enum_condition, enum_types)])
-        altered_error = TableAlteredError(
-            f"{label}: table {self._table.name!r} was truncated, rewritten or altered after the position of "
-            "a lookup, which can be repeated once the log has passed that change"
-        )
         try:
             *_, described, _, relations = self._connection.fetch_results(
                 "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "
@@ -147,13 +188,13 @@ class SnapshotReader:
             if error.diag.source_file == "snapmgr.c":
                 raise SnapshotEndedError(f"{label}: {error.diag.message_primary}") from None
             if error.sqlstate in ("42P01", "42703", "42704", "3F000"):  # An undefined object.
-                raise altered_error from None
+                raise self._build_altered_error() from None
             raise
         origins = [(described.ftable(index), described.ftablecol(index)) for index in range(len(columns))]
         rows = range(relations.ntuples)
         is_intact = rows and all(relations.get_value(row, 1) == b"t" for row in rows)
         if not is_intact or origins != [(table.root.oid, column.number) for column in columns]:
-            raise altered_error
+            raise self._build_altered_error()
         return [int(relations.get_value(row, 0) or 0) for row in rows]
 
 
