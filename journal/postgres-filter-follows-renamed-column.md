@@ -9,5 +9,5 @@ like the one that the new column needs.
 Fix: the comment also records the number of each column in the filter, and a filter with other numbers is replaced. If a
 lock prevents that, the table is deferred. A comment of an earlier release has no numbers, so its filter is replaced once.
 
-Cost: if a `VACUUM` holds a filtered table at the first start after an upgrade, that table waits and is repaired.
+This caused [a regression in upgrades](postgres-upgraded-filter-during-vacuum.md).
 Test: `test_filter_is_replaced_once_another_column_has_its_name`.

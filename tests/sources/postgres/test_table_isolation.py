@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import re
 
 import pyarrow as pa
 import pytest
@@ -328,3 +329,26 @@ def test_new_child_under_an_index_build_defers_only_its_table(database):
         replica.read_until(lambda: not replica.table_errors)
         database.execute("INSERT INTO history_1 VALUES (1, 1)")
         database.assert_replicated(replica)
+
+
+@pytest.mark.parametrize("is_swapped", [False, True])
+def test_locked_filter_of_an_earlier_release_suffices_unless_columns_were_swapped(database, is_swapped):
+    database.require_version(15)
+    database.execute("CREATE TABLE pairs (a int, b int, unused int, PRIMARY KEY (a, b))")
+    pairs = with_predicate(database.describe("pairs").select_columns([]), Comparison("b", ">", ("5",)))
+    source = create_postgres_source(database.url, filter_publication=True)
+    with IsolatingReplica(source, [database.describe("orders"), pairs]) as replica:
+        replica.backfill()
+        comment = database.fetch_value("SELECT obj_description(oid, 'pg_publication') FROM pg_publication")
+        old_comment = re.sub(r',"column_numbers":{.*?}', "", comment)
+        assert old_comment != comment
+        database.execute(f"COMMENT ON PUBLICATION {database.object_name} IS $${old_comment}$$")
+        for old_name, new_name in ["ac", "ba", "cb"] if is_swapped else []:
+            database.execute(f"ALTER TABLE pairs RENAME {old_name} TO {new_name}")
+        with database.connect() as vacuum:
+            vacuum.execute("BEGIN; LOCK pairs IN SHARE UPDATE EXCLUSIVE MODE")
+            replica.reopen()
+            assert_orders_go_on(database, replica, ["pairs"] * is_swapped)
+        replica.reopen()
+        replica.catch_up()
+        assert ("pairs" in replica.table_gaps) == is_swapped

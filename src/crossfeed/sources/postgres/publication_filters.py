@@ -9,6 +9,7 @@ comment.
 """
 
 import logging
+import re
 from collections.abc import Collection, Sequence
 
 import msgspec
@@ -33,6 +34,7 @@ _MEMBERSHIP_QUERY = """
 SELECT r.oid::int8 FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
 WHERE pubname = %s AND prrelid = %s
 """
+_FILTER_QUERY = "SELECT prattrs::int2[], prqual::text FROM pg_publication_rel WHERE oid = %s"
 _logger = logging.getLogger(__name__)
 
 
@@ -75,7 +77,7 @@ def is_filter_sufficient(connection: Connection, catalog: Catalog, table: TableS
     """Return whether the published `table` has all of its columns and needed rows in the log."""
     current = catalog.get_filter(table.name)
     return (
-        current == _resolve_columns(catalog, table, current)
+        _has_current_columns(connection, catalog, table)
         and set(table.value_names) <= set(current.columns or table.value_names)
         and not omits_needed_rows(connection, catalog, table)
     )
@@ -129,6 +131,22 @@ def _resolve_columns(catalog: Catalog, table: TableSchema, published: PublishedF
         if name in published.columns or quote_identifier(name) in published.condition
     }
     return replace(published, column_numbers=column_numbers)
+
+
+def _has_current_columns(connection: Connection, catalog: Catalog, table: TableSchema) -> bool:
+    """Return whether the names in the filter of `table` still stand for the columns that the server uses."""
+    current, membership = catalog.get_filter(table.name), catalog.tables[table.name].membership
+    numbers = _resolve_columns(catalog, table, current).column_numbers
+    if current.column_numbers or not (numbers and membership):
+        return current.column_numbers == numbers
+    # An earlier release recorded no numbers. The expression tree has the columns in the order of the text.
+    offsets = sorted((current.condition.find(quote_identifier(name)), numbers[name]) for name in numbers)
+    expected_numbers = [str(number) for offset, number in offsets if offset >= 0]
+    return any(
+        set(listed_numbers or ()) == {numbers.get(name) for name in current.columns}
+        and list(dict.fromkeys(re.findall(r":varattno (\d+)", tree or ""))) == expected_numbers
+        for listed_numbers, tree in connection.query(_FILTER_QUERY, [membership.oid])
+    )
 
 
 def _replace_filter(
