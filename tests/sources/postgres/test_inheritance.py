@@ -99,3 +99,17 @@ def test_former_child_leaves_the_publication_unless_it_is_captured(family):
         family.execute("ALTER TABLE old DROP CONSTRAINT old_pkey; INSERT INTO captured VALUES (1)")
         assert family.execute("UPDATE old SET amount = 0").rowcount == 50
         family.assert_replicated(replica)
+
+
+def test_locked_former_children_share_one_lock_timeout(family):
+    names = [f"child_{index}" for index in range(30)]
+    for name in [*names, "unlocked"]:
+        family.execute(f"CREATE TABLE {name} (PRIMARY KEY (id)) INHERITS (orders)")
+    with family.replicate("orders") as replica, family.connect() as archival:
+        family.execute(";".join(f"ALTER TABLE {name} NO INHERIT orders" for name in [*names, "unlocked"]))
+        # With a timeout for each child, the server would end this transaction before the last one.
+        archival.execute("SET idle_in_transaction_session_timeout = '60s'")
+        archival.execute(f"BEGIN; LOCK {', '.join(names)} IN SHARE MODE")
+        replica.catch_up()
+        statement = "SELECT array_agg(prrelid::regclass::text) FROM pg_publication_rel"
+        assert set(family.fetch_value(statement)) == {"orders", "old", *names}

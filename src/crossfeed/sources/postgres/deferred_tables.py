@@ -18,7 +18,7 @@ from crossfeed.sources.postgres.prerequisites import check_server_and_columns, f
 from crossfeed.sources.postgres.publication import (
     add_table,
     list_other_tables,
-    remove_table,
+    remove_tables,
 )
 from crossfeed.sources.postgres.publication_filters import is_filter_sufficient, update_filters
 
@@ -82,8 +82,10 @@ class DeferredTables:
             )
             tree = catalog.tables[name]
             self._locked_oids.append([relation.oid for relation in (tree.root, *tree.children)])
-        for oid, name in list_other_tables(connection, catalog):
-            if remove_table(connection, name):
+        other_tables = list_other_tables(connection, catalog)
+        removed_names = remove_tables(connection, [name for _, name in other_tables])
+        for oid, name in other_tables:
+            if name in removed_names:
                 self.has_removed_table = True
             else:
                 self._locked_oids.append([oid])

@@ -41,7 +41,7 @@ from crossfeed.sources.postgres.prerequisites import check_prerequisites
 from crossfeed.sources.postgres.publication import (
     build_publication_statement,
     list_other_tables,
-    remove_table,
+    remove_tables,
 )
 from crossfeed.sources.postgres.schema_changes import Attachment, SchemaMonitor
 from crossfeed.sources.postgres.table_log import IndexedMessages
@@ -197,9 +197,9 @@ class PartitionLog:
         monitor, catalog = self._monitor, self._monitor.schema.catalog
         if oids := {item.oid for item in monitor.removals if catalog.tables[item.table_name].children}:
             with self._pool.acquire() as connection:
-                for name in (name for oid, name in list_other_tables(connection, catalog) if oid in oids):
-                    with contextlib.suppress(psycopg.ProgrammingError):  # It was just dropped or renamed.
-                        remove_table(connection, name)
+                names = [name for oid, name in list_other_tables(connection, catalog) if oid in oids]
+                # A child may just have been dropped or renamed.
+                remove_tables(connection, names, ignored_errors=[psycopg.ProgrammingError])
                 monitor.min_checkpoint_lsn = fetch_head_lsn(connection)
 
     def _publish_children(self) -> None:

@@ -3,7 +3,9 @@
 Partitions are published as themselves, because a publication through the root omits their truncation.
 """
 
-from collections.abc import Sequence
+import time
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
 
 import psycopg
 
@@ -28,6 +30,7 @@ _PUBLISHED_SCHEMA_CONDITION = (
     "relnamespace IN (SELECT pnnspid FROM pg_publication_namespace WHERE pnpubid = p.oid)"
 )
 _SCHEMA_PUBLICATIONS_VERSION = 150000
+_REMOVAL_TIMEOUT_SECONDS = 5.0
 
 
 def build_publication_statement(
@@ -74,10 +77,19 @@ def add_table(connection: Connection, catalog: Catalog, table: TableSchema) -> b
     return not statement or _try_statement(connection, statement)
 
 
-def remove_table(connection: Connection, quoted_name: str) -> bool:
-    """Remove a table from the publication. Return false after a lock timeout."""
-    name = get_object_name(connection.context)
-    return _try_statement(connection, f"ALTER PUBLICATION {name} DROP TABLE ONLY {quoted_name}")
+def remove_tables(
+    connection: Connection, quoted_names: Iterable[str], ignored_errors: Sequence[type[Exception]] = ()
+) -> set[str]:
+    """Remove tables from the publication, with one lock timeout for all. Return the removed ones."""
+    name, removed_names = get_object_name(connection.context), set()
+    deadline = time.monotonic() + _REMOVAL_TIMEOUT_SECONDS
+    for quoted_name in quoted_names:
+        milliseconds = max(1, round(1000 * (deadline - time.monotonic())))
+        statement = f"ALTER PUBLICATION {name} DROP TABLE ONLY {quoted_name}"
+        with suppress(*ignored_errors):
+            if _try_statement(connection, f"SET LOCAL lock_timeout = {milliseconds}; {statement}"):
+                removed_names.add(quoted_name)
+    return removed_names
 
 
 def list_other_tables(connection: Connection, catalog: Catalog) -> list[tuple[int, str]]:
@@ -107,8 +119,7 @@ def remove_unpublishable_tables(connection: Connection, tables: Sequence[TableSc
         leaves = [tree.root] if tree.children else [leaf for leaf in tree.leaves if leaf.kind == "r"]
         if tree.membership and not all(leaf.is_publishable for leaf in leaves):
             names.add(tree.root.name)
-    for name in names:
-        remove_table(connection, name)
+    remove_tables(connection, names)
 
 
 def drop_publication(connection: Connection) -> None:
