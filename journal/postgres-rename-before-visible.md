@@ -9,5 +9,5 @@ table's catalog rows, but the list of those rows had none that holds the table's
 Fix: the list includes the rows of the table's row type and of its schema. `RENAME`, `SET SCHEMA` and `ALTER SCHEMA` update
 one of them. The row in `pg_class` was rejected: an open `ADD COLUMN` or `TRUNCATE` would then hold the shard for 5 s.
 
-Cost: an open `OWNER TO`, or `GRANT` on the schema, holds the table too.
+Cost: an open `OWNER TO` holds the table too. So did [a `GRANT` on the schema](postgres-open-schema-grant.md).
 Test: `test_no_checkpoint_passes_ddl_whose_commit_is_not_yet_visible`.

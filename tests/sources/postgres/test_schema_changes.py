@@ -1,3 +1,5 @@
+import copy
+
 import pytest
 
 from crossfeed.model.errors import ConfigError, DataError
@@ -360,3 +362,60 @@ def test_concurrent_reindex_of_a_key_without_a_constraint_needs_no_repair(databa
     with database.replicate("codes") as replica:
         database.execute("REINDEX TABLE CONCURRENTLY codes")
         replica.catch_up()
+
+
+def test_open_grant_on_the_schema_holds_no_table(database, replica):
+    with database.connect() as migration:
+        migration.execute("BEGIN; GRANT USAGE ON SCHEMA public TO pg_monitor")
+        database.execute(INSERT_ROW)
+        database.assert_replicated(replica)
+
+
+def execute_and_read_parts(database, replica, statement=""):
+    """Return the log up to `statement`, which the session sees only through `deliver_parts`."""
+    database.execute(f"UPDATE orders SET amount = amount + 1; {statement}")
+    parts, (_, head_lsn) = [], replica.session.fetch_head()
+    while not parts or (parts[-1].lsn or 0) < head_lsn:
+        part = wait_until(lambda: replica.session._log.read_part(0.05))
+        parts.append(copy.deepcopy(part))  # The reader reuses its buffer.
+    return parts
+
+
+def deliver_parts(replica, parts):
+    pending_parts = list(parts)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(replica.session._log, "read_part", lambda _: pending_parts.pop(0))
+        while pending_parts:
+            replica.read_batch()
+
+
+@pytest.mark.parametrize("is_reopened", [False, True])
+def test_late_log_has_checkpoints_before_a_possible_rename_but_not_during_it(orders, is_reopened):
+    with orders.replicate("orders") as replica:
+        replica.catch_up()
+        first, second, third = (execute_and_read_parts(orders, replica) for _ in range(3))
+        deliver_parts(replica, first + second)
+        renamed = execute_and_read_parts(orders, replica, "ALTER SCHEMA public RENAME TO staging")
+        orders.execute("ALTER SCHEMA staging RENAME TO public")
+        _, reverted_lsn = replica.session.fetch_head()
+        deliver_parts(replica, third)
+        assert replica.checkpoint.position.offset == third[-1].lsn
+        if is_reopened:
+            replica.reopen()
+            assert replica.session._monitor.min_checkpoint_lsn >= reverted_lsn
+        else:
+            deliver_parts(replica, renamed)
+            assert replica.checkpoint.position.offset < renamed[-1].lsn
+        orders.assert_replicated(replica)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a grant looks like a reverted rename")
+def test_late_log_has_checkpoints_with_a_schema_grant_in_every_batch(orders):
+    with orders.replicate("orders") as replica:
+        replica.catch_up()
+        start_lsn, parts = replica.checkpoint.position.offset, []
+        for _ in range(5):
+            next_parts = execute_and_read_parts(orders, replica, "GRANT USAGE ON SCHEMA public TO pg_monitor")
+            deliver_parts(replica, parts)
+            parts = next_parts
+        assert replica.checkpoint.position.offset > start_lsn

@@ -139,7 +139,8 @@ WITH RECURSIVE roots AS (
             AND (coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's' OR pg_has_role(pubowner, 'USAGE'))
     ) FROM pg_publication p WHERE pubname = %(publication)s)
 )::text AS text)
-SELECT pg_current_snapshot()::text, CASE WHEN sha256(convert_to(text, 'UTF8')) <> %(digest)s THEN text END
+SELECT pg_current_snapshot()::text, CASE WHEN sha256(convert_to(text, 'UTF8')) <> %(digest)s THEN text END,
+    CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_flush_lsn() - '0/0' END
 FROM document
 """
 
@@ -383,11 +384,12 @@ class Catalog(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class CatalogReading:
-    """The `catalog` as of `snapshot`."""
+    """The `catalog` as of `snapshot`. The log had reached `flush_lsn` when the reading ended."""
 
     catalog: Catalog
     snapshot: Snapshot
     digest: bytes
+    flush_lsn: int
 
 
 def fetch_catalog(
@@ -408,9 +410,9 @@ def fetch_catalog(
         "sample": _UPPERCASE_SAMPLE.encode(),
         "digest": previous.digest if previous else b"",
     }
-    [(snapshot_text, document)] = connection.query(_CATALOG_QUERY, parameters)
+    [(snapshot_text, document, flush_lsn)] = connection.query(_CATALOG_QUERY, parameters)
     snapshot = Snapshot.parse(snapshot_text)
     if previous and document is None:
-        return CatalogReading(previous.catalog, snapshot, previous.digest)
+        return CatalogReading(previous.catalog, snapshot, previous.digest, int(flush_lsn))
     digest = hashlib.sha256(document.encode()).digest()
-    return CatalogReading(msgspec.json.decode(document, type=Catalog), snapshot, digest)
+    return CatalogReading(msgspec.json.decode(document, type=Catalog), snapshot, digest, int(flush_lsn))

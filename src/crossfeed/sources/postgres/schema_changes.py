@@ -18,7 +18,7 @@ readings leaves no trace, so after a pause in the readings, no checkpoint is giv
 """
 
 import time
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
 import msgspec
 
@@ -53,9 +53,15 @@ WHERE locktype = 'relation' AND granted
 GROUP BY virtualtransaction
 HAVING bool_or(mode = 'AccessExclusiveLock')
 """
-_UNFINISHED_QUERY = (
-    "SELECT xid FROM unnest(%s::int8[]) AS xid WHERE pg_xact_status(xid::text::xid8) <> 'aborted'"
-)
+_UNFINISHED_QUERY = """
+SELECT xid, status FROM unnest(%s::int8[]) AS xid, pg_xact_status(xid::text::xid8) AS status
+WHERE status <> 'aborted'
+"""
+# ALTER SCHEMA RENAME holds this lock until its commit is visible. GRANT updates the same row, and does not.
+_SCHEMA_RENAME_QUERY = """
+SELECT 1 FROM pg_locks WHERE relation = 'pg_namespace'::regclass AND mode = 'RowExclusiveLock'
+  AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+"""
 # ATTACH PARTITION updates every user column's row. So a table was created as a partition if one of those
 # rows is from the same command as the row of the system column ctid. An open or aborted update, which
 # sets xmax, overwrites cmin. The slot's catalog_xmin keeps VACUUM from clearing that xmax. WAL
@@ -93,6 +99,7 @@ class CapturedSchema(msgspec.Struct):
         altered_until: By table name, an LSN that follows the last change to a captured column's catalog row.
         added_until: By OID, an LSN that follows the addition of a partition, until a checkpoint passes it.
         object_names: By the name of each OID alias type, such as `regclass`, that a captured column has.
+        rename_ranges: Exclusive bounds of the LSNs at which a table may have had another name.
     """
 
     catalog: Catalog = Catalog()
@@ -101,6 +108,7 @@ class CapturedSchema(msgspec.Struct):
     altered_until: dict[str, int] = {}
     added_until: dict[int, int] = {}
     object_names: dict[str, ObjectNames] = {}
+    rename_ranges: list[tuple[int, int]] = []
 
 
 class Removal(msgspec.Struct, frozen=True):
@@ -148,6 +156,10 @@ class SchemaMonitor:
         self.new_table_names: set[str] = set()
         self._removed_oids: set[int] = set()
         self._read_at = float("-inf")
+        self._log_lsn = 0
+        self._verified_lsn = 0  # The accepted catalog shows all DDL that committed before it.
+        if schema.rename_ranges:  # After a failover, the log need not reach their ends.
+            self.min_checkpoint_lsn, schema.rename_ranges = fetch_head_lsn(connection), []
         self._label = connection.context.label
         self._tables = tables
         self._reading = fetch_catalog(connection, [table.name for table in tables])
@@ -197,7 +209,7 @@ class SchemaMonitor:
             altered_names = {name for name, oids in parent_oids.items() if oids & locked_oids}
         if altered_names and not ignores_locks:
             return None, altered_names
-        previous = self.schema.catalog
+        previous, previous_lsn = self.schema.catalog, self._reading.flush_lsn
         self._refresh_catalog(connection)
         while self.new_table_names:
             self._forget_empty_partitions(self.new_table_names.pop())
@@ -206,22 +218,23 @@ class SchemaMonitor:
                 check_source_types(connection.context.label, self.schema.catalog, table)
             self._check_filters(connection)
         self._check_object_names(connection)
-        snapshot = self._reading.snapshot
-        modifying_xids = {
-            name: snapshot.widen_xids([xid for xid in self._list_modifying_xids(name) if xid]).tolist()
-            for name in self.schema.columns
-        }
-        if recent_xids := {xid for xids in modifying_xids.values() for xid in xids if xid >= snapshot.xmin}:
-            unfinished = {xid for (xid,) in connection.query(_UNFINISHED_QUERY, [list(recent_xids)])}
-            altered_names |= {name for name, xids in modifying_xids.items() if unfinished.intersection(xids)}
-        return snapshot, altered_names
+        altered_names |= self._find_altered_tables(connection)
+        if not altered_names:
+            self._verified_lsn = previous_lsn
+        return self._reading.snapshot, altered_names
+
+    def allows_checkpoint(self, lsn: int) -> bool:
+        """Return whether the tables' rows are known at `lsn`, which has passed `min_checkpoint_lsn`."""
+        return not (self.attachments or any(start < lsn < end for start, end in self.schema.rename_ranges))
 
     def is_reading_due(self) -> bool:
         """Return whether to read the catalog although the log is idle, so that no pause arises."""
-        return time.monotonic() - self._read_at > _IDLE_READING_INTERVAL_SECONDS and self._has_partitions()
+        is_idle = time.monotonic() - self._read_at > _IDLE_READING_INTERVAL_SECONDS
+        return is_idle and (self._has_partitions() or bool(self.schema.rename_ranges))
 
     def skip_unobserved_positions(self, connection: Connection, lsn: int) -> None:
         """Call after each successful `check_catalog`, with the `lsn` that the log has reached."""
+        self._log_lsn = lsn
         previous_read_at, self._read_at = self._read_at, time.monotonic()
         if (
             self._read_at - previous_read_at > _MAX_READING_INTERVAL_SECONDS
@@ -278,6 +291,7 @@ class SchemaMonitor:
         schema, gaps = self.schema, self.gaps
         schema.altered_until = {name: end for name, end in schema.altered_until.items() if end > lsn}
         schema.added_until = {oid: end for oid, end in schema.added_until.items() if end > lsn}
+        schema.rename_ranges = [(start, end) for start, end in schema.rename_ranges if end > lsn]
         for name in gaps:
             self._forget_empty_partitions(name)
         self.gaps, self.has_unlogged_changes, self._removed_oids = {}, False, set()
@@ -319,6 +333,31 @@ class SchemaMonitor:
         self._reading = fetch_catalog(connection, [table.name for table in self._tables], self._reading)
         self._accept_catalog(connection)
 
+    def _find_altered_tables(self, connection: Connection) -> set[str]:
+        """Return the tables with DDL that the last reading lacks, and whose commit may be in the log."""
+        tables, snapshot = self.schema.catalog.tables, self._reading.snapshot
+
+        def select_recent_xids(xids: Iterable[int]) -> set[int]:
+            return {
+                xid for xid in snapshot.widen_xids(list(filter(None, xids))).tolist() if xid >= snapshot.xmin
+            }
+
+        table_xids = {
+            name: select_recent_xids(self._list_modifying_xids(name)) for name in self.schema.columns
+        }
+        schema_xids = {name: select_recent_xids(tables[name].name_xmaxes[1:]) for name in table_xids}
+        if not (all_xids := set().union(*table_xids.values(), *schema_xids.values())):
+            return set()
+        # A transaction that is in progress after this query had not released its locks before it.
+        is_renaming = any(schema_xids.values()) and connection.query(_SCHEMA_RENAME_QUERY)
+        statuses = dict(connection.query(_UNFINISHED_QUERY, [list(all_xids)]))
+        renaming_xids = {xid for xid, status in statuses.items() if is_renaming or status != "in progress"}
+        return {
+            name
+            for name in table_xids
+            if table_xids[name] & statuses.keys() or schema_xids[name] & renaming_xids
+        }
+
     def _list_modifying_xids(self, table_name: str) -> Iterator[int]:
         catalog = self.schema.catalog
         table = catalog.tables[table_name]
@@ -328,7 +367,7 @@ class SchemaMonitor:
             yield column.xmax
             for member in iterate_members(column.type_oid, catalog.types):
                 yield from member.enum_xmaxes
-        yield from table.name_xmaxes
+        yield from table.name_xmaxes[:1]
         yield from (relation.link_xmax for relation in table.relations)
         if table.membership:
             yield table.membership.xmax
@@ -368,14 +407,16 @@ class SchemaMonitor:
             return
         for name, cause in self._find_redefinitions().items():
             raise TableRedefinedError(self._describe_gap(name, cause))
+        names = [table.name for table in self._tables if table.name in self.schema.columns]
+        if any(old.tables[name].name_xmins not in ((), new.tables[name].name_xmins) for name in names):
+            self._skip_possible_rename(connection)
         for table in self._tables:
             if table.name not in self.schema.columns:
                 continue
             column_names = self._list_monitored_columns(table)
             self._accept_partitions(connection, table.name, old, new)
             old_table, new_table = old.tables[table.name], new.tables[table.name]
-            may_have_lost_name = old_table.name_xmins not in ((), new_table.name_xmins)
-            if may_have_lost_name or self._may_have_missed_child(old_table.root, new_table.root):
+            if self._may_have_missed_child(old_table.root, new_table.root):
                 self.min_checkpoint_lsn, self.has_unlogged_changes = fetch_head_lsn(connection), True
             for cause in _find_table_gaps(old.tables[table.name], new.tables[table.name], column_names):
                 self.min_checkpoint_lsn = fetch_head_lsn(connection)
@@ -387,6 +428,14 @@ class SchemaMonitor:
             if any(old_columns[name].xmin != new_columns[name].xmin for name in column_names):
                 self.schema.altered_until[table.name] = fetch_head_lsn(connection)
         self.schema.catalog = new
+
+    def _skip_possible_rename(self, connection: Connection) -> None:
+        """Exclude the positions since the previous reading. A late log keeps its checkpoints before them."""
+        head_lsn = fetch_head_lsn(connection)
+        if self._log_lsn < self._verified_lsn:
+            self.schema.rename_ranges.append((self._verified_lsn, head_lsn))
+        else:
+            self.min_checkpoint_lsn = head_lsn
 
     def _may_have_missed_child(self, old: CatalogRelation, new: CatalogRelation) -> bool:
         """Return whether an ordinary table's first child may have joined and left between two readings.

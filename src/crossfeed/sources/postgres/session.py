@@ -146,7 +146,11 @@ class PostgresSession(SourceSession):
             for name, spool in self._spools.items():
                 spool.add_changes(logged.get(name), self._lsn)
             self._update_marker()
-            if part.lsn is None or self._lsn < self._marker.end_lsn or self._monitor.attachments:
+            if (
+                part.lsn is None
+                or self._lsn < self._marker.end_lsn
+                or not self._monitor.allows_checkpoint(self._lsn)
+            ):
                 self._checkpoint = None
                 self._keeper.add_changes(logged, None)
                 return LogBatch(changes, None)
