@@ -141,6 +141,12 @@ class Connection:
         self._was_interrupted = True
         with suppress(ProcessLookupError):
             os.kill(self._process_id, signal.SIGINT)
+        self.resume_backend()
+
+    def resume_backend(self) -> None:
+        """A paused process handles neither statements nor SIGINT. A running one ignores SIGCONT."""
+        with suppress(ProcessLookupError):
+            os.kill(self._process_id, signal.SIGCONT)
 
     def close(self) -> None:
         self._connection.close()

@@ -131,6 +131,7 @@ class PostgresServer:
             if process := self._process:
                 self._process = None
                 process.send_signal(signal.SIGQUIT)
+                process.send_signal(signal.SIGCONT)
                 process.wait()
                 os.close(self._directory_descriptor)
                 remove_data_directories(self.directory)
@@ -212,6 +213,7 @@ class PostgresServer:
                 connection = max(candidates, key=lambda item: item.settings == settings)
                 self._idle_connections.remove(connection)
             if not connection.is_terminated:
+                connection.resume_backend()
                 return connection
             connection.close()
 
@@ -243,6 +245,8 @@ class PostgresServer:
         )
 
     def _open_connection(self, user_name: str, options: str = "") -> psycopg.Connection:
+        if process := self._process:  # Nothing could interrupt the wait for a paused server.
+            process.send_signal(signal.SIGCONT)
         try:
             return psycopg.connect(self._build_connection_string(user_name, options), autocommit=True)
         except psycopg.OperationalError as error:  # It has no SQLSTATE.

@@ -1,0 +1,15 @@
+# A paused PostgreSQL process blocked a query beyond its timeout
+
+**Found by:** the independent tester of queries, who sent SIGSTOP to the backends of a gateway's PostgreSQL.
+
+**Symptom:** The next query ignored `statement_timeout` and cancel requests. With a query node's PostgreSQL paused, queries with `initcap` timed out.
+
+**Cause:** libpq's calls block, and the gateway cancels them with SIGINT, which a stopped process does not handle.
+
+**Fix:** These are the node's own processes, so it sends SIGCONT to a backend that it borrows or interrupts, and to the postmaster before it
+connects and when it stops the server. A running process ignores that signal. SIGKILL was rejected, since it ends every other statement too.
+
+**Cost and limits:** One system call for each borrowed connection. A process that stops during an internal step without a cancellation,
+such as connecting, applying settings or reading the catalog, still blocks that query.
+
+**Test:** tests/serving/test_paused_postgres.py, where that last case is expected to fail.

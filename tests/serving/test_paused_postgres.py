@@ -1,0 +1,88 @@
+"""A paused process of a private PostgreSQL does not block the statement that needs it."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import psutil
+import psycopg
+import pytest
+
+from crossfeed.serving.errors import SqlError
+from crossfeed.serving.sql.postgres.connection import Connection
+from crossfeed.serving.sql.postgres.server import PostgresServer
+from tests.waiting import wait_until
+
+
+@pytest.fixture
+def server(tmp_path):
+    server = PostgresServer(tmp_path / "postgres")
+    yield server
+    server.stop()
+
+
+@pytest.fixture
+def executor():
+    with ThreadPoolExecutor(1) as executor:
+        yield executor
+
+
+@pytest.fixture
+def pause_process(executor):
+    """Resume the processes before `executor` waits for its thread."""
+    processes = []
+
+    def pause_process(process_id):
+        processes.append(process := psutil.Process(process_id))
+        process.suspend()
+        wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
+
+    yield pause_process
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.resume()
+
+
+def test_paused_processes_are_resumed_when_needed(server, executor, pause_process):
+    def get_backend_id(user_name):
+        with server.borrow_connection(user_name, {}) as connection:
+            assert connection.fetch_rows("SELECT initcap('a')") == [["A"]]
+            return connection._process_id
+
+    backend_id = get_backend_id("first")
+    postmaster_id = psutil.Process(backend_id).ppid()
+    pause_process(backend_id)
+    assert executor.submit(get_backend_id, "first").result(timeout=30) == backend_id
+    pause_process(postmaster_id)
+    assert executor.submit(get_backend_id, "second").result(timeout=30) != backend_id
+    pause_process(postmaster_id)
+    executor.submit(server.stop).result(timeout=30)
+
+
+def test_interrupt_ends_the_statement_of_a_paused_backend(server, executor, pause_process):
+    def interrupt_statement():
+        connection.interrupt()
+        return future.done()
+
+    connection = Connection(server.connect("reader"), "reader")
+    pause_process(connection._process_id)
+    future = executor.submit(connection.fetch_rows, "SELECT pg_sleep(60)")
+    wait_until(interrupt_statement)
+    connection.close()
+    with pytest.raises(SqlError, match="canceling statement"):
+        future.result()
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="internal statements have no cancellation")
+def test_timeout_applies_to_a_backend_that_pauses_in_an_internal_statement(
+    connection, executor, pause_process, monkeypatch
+):
+    def pause_and_apply_settings(backend, settings):
+        patch.undo()
+        pause_process(backend._process_id)
+        backend.settings = None
+        backend.apply_settings(settings)
+
+    connection.execute("SELECT 1; SET statement_timeout = '2s'")
+    with monkeypatch.context() as patch, suppress(psycopg.errors.QueryCanceled):
+        patch.setattr(Connection, "apply_settings", pause_and_apply_settings)
+        assert executor.submit(connection.execute, "SELECT 1").result(timeout=4).fetchone() == (1,)
