@@ -30,5 +30,11 @@ also computed, it still has the statement's time: `test_word_computed_in_a_docum
 **Test:** `test_word_computed_without_a_view_has_the_time_of_the_transaction`,
 `test_computed_cast_that_postgres_merges_with_another_spelling_is_refused`
 
-**Open:** The independent tester of queries found that a word written with an escape, `E'n\x6fw'`, is not replaced
-(`test_word_written_with_an_escape_has_the_time_of_the_transaction`), and that `'10:00 today'` fails with 0A000.
+**Escapes:** The independent tester of queries found that `E'n\x6fw'` was not replaced, which was also so with a view. PostgreSQL now decodes
+each time literal that has an `E` or `U&` prefix or a continuation, at one round trip each. The refusal for documents also reads those, and
+JSON's escapes. Tests: `test_word_written_with_an_escape_has_the_time_of_the_transaction`, `test_word_written_with_an_escape_in_a_document_is_refused`.
+
+**Open:** `'10:00 today'` fails with 0A000. A word computed inside a document stays. It exists only at run time, so a refusal before that must
+cover every computed document with a time field. Replacing it in the whole document would change text fields. The input function reads the
+backend's transaction start, which no setting changes, and a backend for each open transaction would exceed the server's 200 connections.
+Not tried: wrapping each document argument in a function that refuses the word at run time.

@@ -190,3 +190,51 @@ def test_clock_word_of_type_text_is_read_at_execution(connection):
     connection.execute("BEGIN; PREPARE p AS SELECT 'now'::text::timestamp = localtimestamp")
     connection.execute("SET TimeZone = 'Asia/Tokyo'")
     assert connection.execute("EXECUTE p").fetchone() == (True,)
+
+
+@pytest.mark.parametrize("table", ["freight", "(VALUES (1)) t"])
+@pytest.mark.parametrize(
+    "literal", [r"E'n\x6fw'", r"e'\tnow'", r"U&'n\006fw'", "U&'n!006fw' UESCAPE '!'", "'no'\n'w'"]
+)
+def test_word_written_with_an_escape_has_the_time_of_the_transaction(connection, table, literal):
+    outputs = f"{literal}::timestamptz = now(), timestamptz {literal} = now(), right({literal}, 3)"
+    with connection.transaction():
+        assert connection.execute(f"SELECT {outputs} FROM {table}").fetchone() == (True, True, "now")
+
+
+@pytest.mark.parametrize(
+    "document", [r"""E'{"at": "n\x6fw"}' """, r"""'{"at": "n\u006fw"}' """, r"""'{"at": "\tnow"}' """]
+)
+def test_word_written_with_an_escape_in_a_document_is_refused(connection, document):
+    sql = "SELECT at::text FROM json_to_record({}) r(at date)"
+    assert connection.execute(sql.format(r"""E'{"at": "\x65p\\u006fch"}' """)).fetchone() == ("1970-01-01",)
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute(sql.format(document))
+
+
+@pytest.mark.parametrize("table", ["freight a, freight b", "generate_series(1, 100000)"])
+@pytest.mark.parametrize("statement", ["FETCH c", "COMMIT"])
+def test_started_cursor_follows_a_new_time_zone(connection, table, statement):
+    def fetch_texts():
+        result = connection.execute("FETCH 2 c").pgresult
+        return [result.get_value(1, index) for index in range(result.nfields)]
+
+    outputs = "timestamptz 'epoch', '{epoch,infinity}'::timestamptz[], NULL::timestamptz, '00:00:00+00'"
+    connection.execute(f"BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT {outputs} FROM {table} LIMIT 30000")
+    connection.execute(f"{statement}; SET TimeZone = 'Asia/Tokyo'")
+    expected = [b"1970-01-01 09:00:00+09", b'{"1970-01-01 09:00:00+09",infinity}', None, b"00:00:00+00"]
+    assert fetch_texts() == expected
+    connection.execute("MOVE 20000 c")
+    assert fetch_texts() == expected
+    connection.execute("RESET TimeZone")
+    assert fetch_texts()[0] == b"1970-01-01 00:00:00+00"
+
+
+def test_started_cursor_refuses_an_instant_in_a_row_value_after_a_new_time_zone(connection):
+    sql = "SELECT CASE WHEN n = 3 THEN ROW(now()) ELSE ROW(n) END FROM generate_series(1, 9) n"
+    connection.execute(f"DECLARE c CURSOR WITH HOLD FOR {sql}")
+    connection.execute("SET TimeZone = 'Asia/Tokyo'")
+    assert connection.execute("FETCH 2 c").fetchall() == [(("1",),), (("2",),)]
+    for _ in range(2):  # A retry must not skip the row.
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute("FETCH c")

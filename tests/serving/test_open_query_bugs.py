@@ -26,11 +26,9 @@ def test_group_that_having_removes_causes_no_error_in_duckdbs_dialect(tmp_path):
         assert connection.execute(sql).fetchall() == [(50,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB's aggregate states drop the sign")
-@pytest.mark.parametrize("output", ["DISTINCT ON (tier) ARRAY[zero]", "min(ARRAY[zero])", "sum(zero)"])
-def test_negative_zero_keeps_its_sign(connection, output):
-    sql = f"SELECT {output} FROM (SELECT tier, -(order_id * 0::float8) AS zero FROM freight) zeros"
-    assert "-0" in str(connection.execute(sql).fetchone())
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sum's initial state is positive zero")
+def test_sum_of_negative_zeros_keeps_its_sign(connection):
+    assert "-0" in str(connection.execute("SELECT sum(-(order_id * 0::float8)) FROM freight").fetchone())
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the function reads the word without a cast")
@@ -40,14 +38,14 @@ def test_word_computed_in_a_document_has_the_time_of_the_transaction(connection)
         assert connection.execute(sql).fetchone() == (True,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="words are searched in the query's raw text")
-def test_word_written_with_an_escape_has_the_time_of_the_transaction(connection):
-    with connection.transaction():
-        assert connection.execute(r"SELECT E'n\x6fw'::timestamptz = now()").fetchone() == (True,)
+@pytest.mark.xfail(strict=True, raises=psycopg.DataError, reason="the squares need over 38 digits")
+def test_variance_of_huge_fixed_scale_values(connection):
+    sql = "SELECT var_pop((order_id * 0 + 1e19)::numeric(20)) FROM freight"
+    assert connection.execute(sql).fetchone() == (0,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first FETCH encodes the later rows too")
-def test_half_read_cursor_follows_a_new_time_zone(connection):
-    connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT timestamptz 'epoch' FROM freight; FETCH c")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first FETCH computes the later rows too")
+def test_expression_of_a_half_read_cursor_follows_a_new_time_zone(connection):
+    connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT 'epoch'::timestamptz::text FROM freight; FETCH c")
     connection.execute("SET TimeZone = 'Asia/Tokyo'")
-    assert connection.execute("FETCH c").pgresult.get_value(0, 0) == b"1970-01-01 09:00:00+09"
+    assert connection.execute("FETCH c").fetchone() == ("1970-01-01 09:00:00+09",)

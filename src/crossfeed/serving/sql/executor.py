@@ -27,6 +27,7 @@ from crossfeed.serving.sql.commands import (
     count_parameters,
     parse_command,
 )
+from crossfeed.serving.sql.cursor_time_zones import convert_time_zone
 from crossfeed.serving.sql.lexer import Token
 from crossfeed.serving.sql.reader import SnapshotReader
 from crossfeed.serving.sql.settings import REPORTED_NAMES, SessionSettings, SettingsState
@@ -87,6 +88,7 @@ class Portal:
     """A command with its parameters bound, or a cursor. `command` is None for an empty query.
 
     `binary_flags` is None for a cursor until its first FETCH, and in the simple query protocol.
+    `time_zone` is the one in which the rows of `stream` are encoded.
     """
 
     command: Command | None
@@ -97,6 +99,7 @@ class Portal:
     is_held: bool = False
     statement: PreparedStatement | None = None
     number: int = 0
+    time_zone: str | None = None
 
 
 @dataclass
@@ -223,14 +226,15 @@ class Executor:
             case Query() | Show():
                 if portal.statement and portal.columns is None:
                     portal.columns = portal.statement.portal_columns
-                row_count = self._write_rows(self._start_portal(portal), max_row_count)
+                row_count = self._write_rows(self._start_portal(portal), max_row_count, portal)
                 if row_count == max_row_count:
                     self.client.write_message(b"s")
                     return
                 tag = "SHOW" if isinstance(command, Show) else f"SELECT {row_count}"
             case Fetch():
-                stream = self._start_portal(self._open_cursor(command.name, portal.binary_flags))
-                tag = f"{command.tag} {self._write_rows(stream, command.row_count, command.tag == 'MOVE')}"
+                cursor = self._open_cursor(command.name, portal.binary_flags)
+                stream, is_discarded = self._start_portal(cursor), command.tag == "MOVE"
+                tag = f"{command.tag} {self._write_rows(stream, command.row_count, cursor, is_discarded)}"
             case CopyOut():
                 tag = f"COPY {self._copy_rows(command)}"
             case DeclareCursor():
@@ -280,6 +284,7 @@ class Executor:
     def _start_portal(self, portal: Portal) -> RowStream:
         if portal.stream:
             return portal.stream
+        portal.time_zone = self.settings.get_value("timezone")
         if portal.binary_flags is None:
             portal.binary_flags = [bool(portal.cursor and portal.cursor.is_binary)]
         if isinstance(portal.command, Query):
@@ -292,7 +297,13 @@ class Executor:
             portal.stream = RowStream(encode_data_rows([value]))
         return portal.stream
 
-    def _write_rows(self, stream: RowStream, max_row_count: int | None, is_discarded: bool = False) -> int:
+    def _write_rows(
+        self,
+        stream: RowStream,
+        max_row_count: int | None,
+        portal: Portal | None = None,
+        is_discarded: bool = False,
+    ) -> int:
         row_count = 0
         while row_count != max_row_count:
             try:
@@ -306,6 +317,11 @@ class Executor:
                 break
             row_count += len(rows)
             if not is_discarded:
+                if portal and portal.time_zone != self.settings.get_value("timezone"):
+                    with stream.close_on_error():
+                        rows = convert_time_zone(
+                            rows, portal.columns or (), portal.binary_flags or (), self.reader.front_end
+                        )
                 self.client.deadline = self.reader.snapshot_deadline
                 self.client.write_bytes(get_contiguous_bytes(rows))
         return row_count

@@ -62,13 +62,12 @@ from crossfeed.serving.wire.encoding import (
     format_values,
 )
 from crossfeed.serving.wire.pg_types import PgType, ResultColumn, describe_column
-from crossfeed.serving.wire.protocol import MessageBody
+from crossfeed.serving.wire.protocol import decode_data_row
 from crossfeed.serving.wire.results import MessageChunks, QueryResult, RowStream
 from crossfeed.serving.wire.startup import Login
 from crossfeed.storage.records import ShardId
 
 _PLAN_COLUMN = ResultColumn("QUERY PLAN", pg_types.TEXT)
-_DATA_ROW_HEADER_BYTES = 7
 
 
 class _ColumnsChangedError(Exception):
@@ -138,9 +137,8 @@ class SnapshotReader:
         ]
         query = build_query(f"SELECT {', '.join([*casts, 'NULL'])}")
         _, stream = self.start_query(query, RowFormat([False], encode_data_rows))
-        row = MessageBody(stream.take_rows(1)[0].as_py()[_DATA_ROW_HEADER_BYTES:])
+        values = tuple(decode_data_row(stream.take_rows(1)[0].as_py())[:-1])
         stream.close()
-        values = tuple(row.read_value() for _ in types)
         return Parameters(tuple(pg_type.oid for pg_type in types), values, (False,) * len(types))
 
     def start_query(self, query: Query, row_format: RowFormat) -> tuple[list[ResultColumn], RowStream]:

@@ -62,6 +62,11 @@ class MessageBody:
         return None if length == -1 else self.read_bytes(length)
 
 
+def decode_data_row(message: bytes) -> list[bytes | None]:
+    body = MessageBody(message[5:])  # After the message's type and length.
+    return [body.read_value() for _ in range(body.read_uint16())]
+
+
 class ClientSocket:
     """A blocking, buffered client connection. A call that passes `deadline` raises TimeoutError."""
 

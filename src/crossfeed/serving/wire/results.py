@@ -42,7 +42,7 @@ class RowStream:
         """Return some of the next `max_row_count` rows. An empty array means that none is left."""
         if self._error:
             raise self._error
-        with self._close_on_error():
+        with self.close_on_error():
             while not len(self._chunk) and (chunk := self._take_chunk()) is not None:
                 self._chunk = chunk
         rows = self._chunk[:max_row_count]
@@ -53,7 +53,7 @@ class RowStream:
         """Finish the query into a temporary file, which frees its DuckDB connection and its memory."""
         if not self._later_chunks:
             return
-        with self._close_on_error():
+        with self.close_on_error():
             self._file = self._file or open_temporary_file(directory)
             while not should_pause():
                 if (chunk := next(self._later_chunks, None)) is None:
@@ -83,7 +83,7 @@ class RowStream:
         return None
 
     @contextmanager
-    def _close_on_error(self) -> Iterator[None]:
+    def close_on_error(self) -> Iterator[None]:
         try:
             with translate_transient_errors():
                 yield

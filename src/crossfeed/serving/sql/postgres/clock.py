@@ -4,6 +4,7 @@ Each statement has a transaction of its own on a pooled connection, so the built
 would the words such as `today` that the input functions of dates and times accept.
 """
 
+import re
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from typing import Any
@@ -29,6 +30,9 @@ _KEYWORD_TYPES = {
     "localtime": "time",
     "localtimestamp": "timestamp",
 }
+# The value of such a literal may have a word that its source text lacks.
+_ESCAPE_OR_CONTINUATION = re.compile(r"\b(?:e|u&)'|'[ \t\f]*[\n\r]\s*'", re.IGNORECASE)
+_JSON_ESCAPE = re.compile(r"\\+(?:u([0-9a-fA-F]{4})|[fnrt])?")
 
 
 def replace_clock_functions(tokens: list[Token]) -> str:
@@ -69,9 +73,12 @@ class ClockWordReplacer:
         """
 
         def replace_literal(literal: str, pg_type: PgType) -> str:
-            return self._replace_words(literal) if includes_text or accepts_clock_words(pg_type) else literal
+            if not (includes_text or accepts_clock_words(pg_type)):
+                return literal
+            decoded = self._decode_literal(literal)
+            return self._replace_words(decoded) if CLOCK_WORD.search(decoded) else literal
 
-        if not CLOCK_WORD.search(analysis.sql):
+        if not (CLOCK_WORD.search(analysis.sql) or _ESCAPE_OR_CONTINUATION.search(analysis.sql)):
             return analysis.sql
         return _replace_literals(analysis, replace_literal, includes_merged)
 
@@ -85,6 +92,26 @@ class ClockWordReplacer:
             ):
                 values[index] = self._replace_words(decode_text(value)).encode()
         return parameters._replace(values=tuple(values))
+
+    def refuse_computed_words(
+        self, analysis: Analysis, tokens: Sequence[Token], parameters: Parameters
+    ) -> None:
+        """Raise SqlError if a `CLOCK_WORD` that remains in a string may be cast to a date or a time."""
+        texts = [token.text for token in tokens if token.kind is TokenKind.STRING]
+        texts += [value.decode(errors="replace") for value in parameters.values if value]
+        if _ESCAPE_OR_CONTINUATION.search(analysis.sql) and _reads_computed_time(analysis):
+            sql = analysis.sql.encode()
+            offsets = {int(node["location"]) for node in list_nodes(analysis) if node["node"] == "CONST"}
+            texts += map(self._decode_literal, {find_string_literal(sql, offset) or "" for offset in offsets})
+        if any(map(_has_clock_word, texts)) and _reads_computed_time(analysis):
+            raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, COMPUTED_WORD_MESSAGE)
+
+    def _decode_literal(self, literal: str) -> str:
+        """Return an equal literal without escapes and continuations."""
+        if not _ESCAPE_OR_CONTINUATION.search(literal):
+            return literal
+        [(text,)] = self._run_query(f"SELECT {literal}")
+        return quote_literal(text or "")
 
     def _replace_words(self, text: str) -> str:
         if not CLOCK_WORD.search(text):
@@ -141,15 +168,16 @@ def _replace_literals(
     return text.decode()
 
 
-def refuse_computed_words(analysis: Analysis, tokens: Sequence[Token], parameters: Parameters) -> None:
-    """Raise SqlError if a `CLOCK_WORD` that remains in a string may be cast to a date or a time."""
-    texts = [token.text for token in tokens if token.kind is TokenKind.STRING]
-    texts += [value.decode(errors="replace") for value in parameters.values if value]
-    if any(map(CLOCK_WORD.search, texts)) and (
-        any(node["node"] != "CONST" for node in _list_inputs(analysis))
-        or any(_reads_time_from_document(analysis, node) for node in list_nodes(analysis))
-    ):
-        raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, COMPUTED_WORD_MESSAGE)
+def _has_clock_word(text: str) -> bool:
+    """Return whether `text` has a `CLOCK_WORD`, as it is or when read as JSON."""
+    decoded = _JSON_ESCAPE.sub(lambda match: chr(int(match[1], 16)) if match[1] else " ", text)
+    return any(map(CLOCK_WORD.search, {text, decoded}))
+
+
+def _reads_computed_time(analysis: Analysis) -> bool:
+    return any(node["node"] != "CONST" for node in _list_inputs(analysis)) or any(
+        _reads_time_from_document(analysis, node) for node in list_nodes(analysis)
+    )
 
 
 def _reads_time_from_document(analysis: Analysis, node: RawNode) -> bool:

@@ -21,7 +21,6 @@ from crossfeed.serving.sql.postgres.clock import (
     ClockWordReplacer,
     differ_only_in_times,
     normalize_time_literals,
-    refuse_computed_words,
     replace_clock_functions,
 )
 from crossfeed.serving.sql.postgres.computed_casts import convert_computed_texts
@@ -133,12 +132,16 @@ class FrontEnd:
 
     def convert_to_binary(self, texts: pa.Array, pg_type: PgType) -> pa.Array:
         """Convert values from the wire protocol's text format to its binary format."""
+        return self.reformat_values(texts, pg_type, is_binary=True)
+
+    def reformat_values(self, texts: pa.Array, pg_type: PgType, is_binary: bool) -> pa.Array:
+        """Read `texts` as `pg_type`, and return their output under the session's current settings."""
         sql = f"SELECT CAST(value AS {get_cast_name(pg_type)}) FROM pg_catalog.json_array_elements_text($1)"
         document = json.dumps(texts.cast(pa.large_string()).to_pylist())
         with self._analyzer.server.borrow_connection(
             self._user_name, self._settings.get_analysis_values()
         ) as connection:
-            result = connection.run_statement(sql, [document.encode()], is_binary_result=True)
+            result = connection.run_statement(sql, [document.encode()], is_binary_result=is_binary)
         return pa.array([value for (value,) in list_rows(result)], pa.large_binary())
 
     def run_query(
@@ -153,7 +156,7 @@ class FrontEnd:
         check_parameter_count(query.parameters, len(analysis.parameter_types))
         parameters = self._clock_words.replace_in_parameters(query.parameters, analysis.parameter_types)
         tokens = list(tokenize_sql(analysis.sql))
-        refuse_computed_words(analysis, tokens, parameters)
+        self._clock_words.refuse_computed_words(analysis, tokens, parameters)
         flags = expand_format_flags(row_format.binary_flags, len(columns))
         settings = self._settings.get_execution_values()
         if not _SETTINGS_READ_PATTERN.search(analysis.sql):

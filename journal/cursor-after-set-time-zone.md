@@ -1,0 +1,17 @@
+# A started cursor kept the earlier time zone
+
+**Found by:** the gateway's developer, with random sessions.
+
+**Symptom:** After `SET TimeZone`, a half-read or held cursor returned the right instant with the earlier offset.
+
+**Cause:** The gateway encodes rows ahead of their `FETCH`. PostgreSQL formats each when it is fetched.
+
+**Fix:** If the zone has changed, PostgreSQL reads and formats the fetched instants again, also in arrays and ranges. That is exact, since
+the text has its offset. An anonymous row value has no input function, so one whose text has an instant fails with 0A000. A failed
+conversion closes the cursor, so a retry skips no row.
+
+**Cost and limits:** Only such fetches decode their rows. An expression such as `at::date` keeps the zone in which the cursor
+started. PostgreSQL does the same for a held cursor, and for others it depends on whether the plan has already computed the value.
+
+**Test:** `test_started_cursor_follows_a_new_time_zone`, `test_started_cursor_refuses_an_instant_in_a_row_value_after_a_new_time_zone`.
+`test_expression_of_a_half_read_cursor_follows_a_new_time_zone` is expected to fail.
