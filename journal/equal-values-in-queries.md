@@ -12,12 +12,11 @@ row's `id` with another's zero. `COMMIT AND CHAIN` outside a transaction began o
 **Fix:** An extremum of those types is picked by its position. A key with equal variants is wrapped so that it differs from the output,
 and a `real` passes through `DISTINCT ON` as a `DOUBLE`. `AND CHAIN` needs a transaction.
 
+**Arrays:** An array of floats passes through `DISTINCT ON`, `min`, `max`, `any_value` and a scalar subquery as text, which keeps the sign.
+Test: `test_zero_in_an_array_keeps_its_sign`.
+
 **Left as it is:**
 
-- A sum of only negative zeros is 0, and so is a negative zero inside an array after `DISTINCT ON`, `min` or `max`. The values compare as
-  equal, and a fix would cost every sum of floats a second aggregate. `test_negative_zero_keeps_its_sign` is expected to fail.
-- A cursor keeps the settings of its first `FETCH`, or of the `COMMIT` that holds it. After a later `SET TimeZone`, a `timestamptz` is the right
-  instant with the earlier offset. `test_half_read_cursor_follows_a_new_time_zone` is expected to fail.
 - PostgreSQL's `RESET ALL` skips a setting after `SET LOCAL ... TO DEFAULT`, so the session's value returns at `COMMIT`. The gateway resets it.
 
 **Test:** `test_zero_keeps_its_sign_in_extrema_and_distinct_on`, `test_chain_needs_a_transaction`,

@@ -45,3 +45,32 @@ def test_arguments_that_have_left_the_cache_count_once(unsharded_gateway, monkey
         assert connection.execute(sql.format(5000)).fetchone() == (4,)
         with pytest.raises(psycopg.errors.ProgramLimitExceeded):
             connection.execute(sql.format(7000))
+
+
+def test_long_series_of_one_input_row_has_the_rows_of_postgres(reference, any_gateway):
+    queries = [
+        f"SELECT count(*), sum(n) FROM ({sql}) s(n)"
+        for sql in (
+            "SELECT generate_series(min(id), max(id) + 150000) FROM typed",
+            "SELECT generate_series(min(id), max(id) + 150000) FROM typed EXCEPT SELECT id FROM typed",
+            "SELECT generate_series(1, (SELECT max(id) + 150000 FROM typed))",
+        )
+    ]
+    check_equal_answers(reference, any_gateway, queries)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT generate_series(min(id), 11000000) FROM typed",
+        "SELECT generate_series(min(id), 150000) FROM typed GROUP BY id",
+        "SELECT generate_series(min(id), 150000) FROM typed GROUP BY GROUPING SETS ((), ())",
+        "SELECT s.* FROM typed t, LATERAL (SELECT generate_series(min(id), 150000), t.id FROM typed) s",
+        "SELECT min(id), ARRAY(SELECT generate_series(id, 150000) FROM typed) FROM typed",
+        "SELECT generate_series(generate_series(min(id), 9), 150000) FROM typed",
+    ],
+)
+def test_long_series_beside_an_aggregate_is_refused(unsharded_gateway, sql):
+    message = "is limited to|Nested UNNEST"
+    with unsharded_gateway.connect() as connection, pytest.raises(psycopg.Error, match=message):
+        connection.execute(sql)

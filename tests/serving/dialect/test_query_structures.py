@@ -217,3 +217,80 @@ def test_clock_word_that_is_also_used_as_text_stays_text(reference, unsharded_ga
     check_equal_answers(reference, unsharded_gateway, queries)
     with unsharded_gateway.connect() as connection, pytest.raises(psycopg.errors.FeatureNotSupported):
         connection.execute(f"SELECT id {source} WHERE 'today' IN (label, d)")
+
+
+def test_zero_in_an_array_keeps_its_sign(reference, any_gateway):
+    queries = [
+        sql.format(f"(SELECT id, b, CASE WHEN id > 1 THEN {array} END AS a FROM variants) s")
+        for array in (
+            "ARRAY[-(id * 0::float8), id / 7::float8, NULL, 'NaN', '-Infinity', 5e-324]",
+            "ARRAY[-(id * 0::float8), id / 7::float8, NULL, 'NaN', 1e-45]::float4[]",
+        )
+        for sql in (
+            "SELECT DISTINCT ON (b) b, a::text, a FROM {} ORDER BY b, id DESC",
+            "SELECT a::text FROM (SELECT DISTINCT ON (a) id, a FROM {}) d",
+            "SELECT a::text FROM (SELECT DISTINCT ON (b) a FROM {} ORDER BY b, id) d",
+            "SELECT b, min(a)::text, max(a)::text, max(a) FILTER (WHERE id < 0) FROM {} GROUP BY b",
+            "SELECT any_value(a)::text FROM {} WHERE id < 3",
+            "SELECT (SELECT a FROM {} WHERE s.id = t.id)::text FROM typed t",
+            "SELECT id, (min(a) OVER (ORDER BY id ROWS 1 PRECEDING))::text FROM {}",
+        )
+    ]
+    check_equal_answers(reference, any_gateway, queries)
+
+
+def test_variance_of_huge_integers_is_exact(reference, any_gateway):
+    queries = [
+        sql.format(f"(SELECT id, {value} AS n FROM typed) s")
+        for value in (
+            "9223372036854775807 - id % 3",
+            "-9223372036854775807 - id % 2",
+            "(id % 3 - 1) * 9223372033963249499",
+            "(id - 3) * 1000::int8",
+            "i8",
+        )
+        for sql in (
+            "SELECT stddev(n), stddev_pop(n), variance(n), var_pop(n) FILTER (WHERE id < 0) FROM {}",
+            "SELECT id % 2, stddev(n) FILTER (WHERE id > 2) FROM {} GROUP BY 1",
+            "SELECT id, variance(n) OVER (ORDER BY id ROWS 4 PRECEDING) FROM {}",
+        )
+    ]
+    check_equal_answers(reference, any_gateway, queries)
+
+
+def test_volatile_input_of_an_aggregate_is_evaluated_once_for_each_row(reference, any_gateway):
+    outputs = [
+        "stddev((random() * 10)::int + 1000000) {} BETWEEN 2 AND 4",
+        "stddev(random()::numeric + 1000000) {} BETWEEN 0.2 AND 0.4",
+        "avg(CASE WHEN random() < 0.5 THEN 7 + order_id * 0 END) {}",
+        "avg(interval '1 day') FILTER (WHERE random() < 0.5) {}",
+        "avg(floor(random())::int + 7) FILTER (WHERE random() < 0.5) {}",
+        "avg((floor(random())::int + 7) / (order_id % 2)) FILTER (WHERE order_id % 2 = 1) {}",
+        "max(random()::numeric) {} > 0.8",
+        "max(ARRAY[random()]) {} > ARRAY[0.8::float8]",
+        "abs(corr(random(), random()) {}) < 0.5",
+        "string_agg(floor(random())::text, ',') {} ~ '^0(,0)+$'",
+    ]
+    queries = [
+        sql.format(output.format(window))
+        for output in outputs
+        for window, sql in (
+            ("", "SELECT {} FROM freight"),
+            ("", "SELECT order_id / 2 % 2, count(*), {} FROM freight WHERE order_id > 9 GROUP BY 1"),
+            ("OVER ()", "SELECT order_id, {} FROM freight ORDER BY 1 LIMIT 3"),
+        )
+    ]
+    average = "avg(7) FILTER (WHERE random() < 0.5)"
+    queries += [
+        f"SELECT unnest(ARRAY[order_id % 2, 5]), {average} FROM freight GROUP BY 1",
+        f"SELECT order_id % 2, sum({average}) OVER () FROM freight GROUP BY ROLLUP (1)",
+        f"SELECT id, (SELECT {average} + id FROM freight WHERE order_id > id) FROM typed",
+        f"SELECT order_id % 2 FROM freight GROUP BY 1 HAVING {average} = 7 AND order_id % 2 = 1",
+        "SELECT array_agg(id + floor(random())) FROM (SELECT id FROM typed ORDER BY id DESC) s",
+        "SELECT cardinality(array_agg(id ORDER BY random())) FROM typed",
+        "SELECT (array_agg(random() ORDER BY random()))[1:9] < ARRAY[0.02::float8] FROM freight",
+        "SELECT id, lag(floor(random()) + id, 2) OVER (ORDER BY id) FROM typed",
+        "SELECT array_agg(DISTINCT floor(random() * 3) ORDER BY floor(random() * 3) DESC) FROM freight",
+        "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY floor(random()) + id) FROM typed",
+    ]
+    check_equal_answers(reference, any_gateway, queries)

@@ -40,7 +40,7 @@ _OPERATORS_BY_TYPE: dict[str, Operator] = {
     "CONJUNCTION_AND": "AND",
     "CONJUNCTION_OR": "OR",
 }
-_ARITHMETIC_OPERATORS: dict[str | None, Operator] = {"+": "+", "-": "-", "*": "*"}
+_ARITHMETIC_OPERATORS: dict[str | None, Operator] = {"+": "+", "-": "-", "*": "*", "//": "//", "%": "%"}
 # Float arithmetic with a test for overflow. The kernel may omit it, as it accepts only bounded operands.
 _CHECKED_ARITHMETIC = re.compile(
     r"\(lambda x, y: CASE +WHEN \(\(isinf\((\(x ([-+*]) y\))\) AND isfinite\(x\) AND isfinite\(y\)\)\) "

@@ -38,6 +38,8 @@ def apply_operator(operator: str, operands: list[Operand], sql_type: str) -> Ope
             return value
         case "QUOTIENT", [dividend, divisor, place] if place.opcode == Opcode.CONSTANT:
             return _compute_quotient_part(dividend, divisor, place)
+        case "//" | "%", [value, divisor] if sql_type == "BIGINT" and _is_below_divisor(value, divisor):
+            return apply_operator("*", [value, build_constant(int(operator == "%"))], sql_type)
         case "NOT", [value]:
             return Operand(Opcode.IN_RANGE, (_convert_operand(value, "BOOLEAN"),), (0, 0))
         case "AND" | "OR", _:
@@ -62,6 +64,11 @@ def apply_operator(operator: str, operands: list[Operand], sql_type: str) -> Ope
 
 def _is_finite(operand: Operand) -> bool:
     return max(-operand.minimum, operand.maximum) < _INFINITY_WORDS.get(operand.sql_type, 0)
+
+
+def _is_below_divisor(value: Operand, divisor: Operand) -> bool:
+    """Return whether the integer quotient is 0 and the remainder is `value`, wherever `value` is not NULL."""
+    return not divisor.is_nullable and max(-value.minimum, value.maximum) < divisor.minimum
 
 
 def _get_magnitude(operand: Operand) -> float:

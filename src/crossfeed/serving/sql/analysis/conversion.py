@@ -53,6 +53,7 @@ class _Scope:
     cte_names: dict[str, str] = field(default_factory=dict)
     targets: dict[str, Scalar] = field(default_factory=dict)
     aggregates: list[tree.Aggregate] = field(default_factory=list)
+    volatile_aggregates: list[tree.Aggregate] = field(default_factory=list)
 
     def get_key_indexes(self, references: Iterable[str]) -> tuple[int, ...]:
         key_references = [clause["tleSortGroupRef"] for clause in self.query["groupClause"]]
@@ -125,6 +126,7 @@ class _QueryConverter(ScalarConverter):
             limit=self._convert_optional(query["limitCount"]),
             offset=self._convert_optional(query["limitOffset"]),
             has_ties=query["limitOption"] == "1",
+            volatile_aggregates=scope.volatile_aggregates,
             set_call_count=_count_set_calls(query["targetList"]) if query["hasTargetSRFs"] == "true" else 0,
         )
         self._input_order.order_aggregates(select, scope.aggregates)
@@ -250,11 +252,13 @@ class _QueryConverter(ScalarConverter):
         return tree.ColumnReference(pg_type, self._subquery_aliases[-1], index)
 
     def _convert_aggregate(self, node: RawNode) -> Scalar:
+        call_count = self._volatile_call_count
         is_ordered_set = node["aggkind"] != "n"
-        inputs = [entry["expr"] for entry in node["args"] if entry["resjunk"] == "false"]
+        values = {entry["resno"]: self._convert_scalar(entry["expr"]) for entry in node["args"]}
+        inputs = tuple(values[entry["resno"]] for entry in node["args"] if entry["resjunk"] == "false")
         call = tree.FunctionCall(
             self._get_type(node["aggtype"]),
-            self._convert_scalars(node["aggdirectargs"] if is_ordered_set else inputs),
+            self._convert_scalars(node["aggdirectargs"]) if is_ordered_set else inputs,
             self._catalog.get_function(int(node["aggfnoid"])),
         )
         scope = self._get_scope(node["agglevelsup"])
@@ -264,12 +268,12 @@ class _QueryConverter(ScalarConverter):
             self._convert_optional(node["aggfilter"]),
             group_alias=scope.group_alias,
             is_distinct=bool(node["aggdistinct"]),
-            order=_build_sort_keys(
-                node["aggorder"], node["args"], lambda entry: self._convert_scalar(entry["expr"])
-            ),
+            order=_build_sort_keys(node["aggorder"], node["args"], lambda entry: values[entry["resno"]]),
             is_ordered_set=is_ordered_set,
         )
         scope.aggregates.append(aggregate)
+        if self._volatile_call_count > call_count:
+            scope.volatile_aggregates.append(aggregate)
         return aggregate
 
     def _convert_grouping_mask(self, node: RawNode) -> Scalar:
@@ -296,10 +300,14 @@ class _QueryConverter(ScalarConverter):
             _find_flag(options, _FRAME_EXCLUSIONS),
         )
         function = self._catalog.get_function(int(node["winfnoid"]))
+        call_count = self._volatile_call_count
         call = tree.FunctionCall(
             self._get_type(node["wintype"]), self._convert_scalars(node["args"]), function
         )
-        return tree.Aggregate(call.type, call, self._convert_optional(node["aggfilter"]), window)
+        aggregate = tree.Aggregate(call.type, call, self._convert_optional(node["aggfilter"]), window)
+        if self._volatile_call_count > call_count:
+            self._scopes[-1].volatile_aggregates.append(aggregate)
+        return aggregate
 
 
 def _count_set_calls(part: object) -> int:

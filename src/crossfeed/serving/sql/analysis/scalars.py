@@ -5,7 +5,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Mapping
 
 from crossfeed.serving.sql.analysis import tree
-from crossfeed.serving.sql.analysis.catalog import Catalog
+from crossfeed.serving.sql.analysis.catalog import Catalog, Volatility
 from crossfeed.serving.sql.analysis.datums import decode_datum, find_string_literal
 from crossfeed.serving.sql.analysis.node_text import RawNode, decode_name
 from crossfeed.serving.sql.analysis.tree import Operation, OperationKind, Scalar
@@ -45,6 +45,7 @@ class ScalarConverter(ABC):
     def __init__(self, query_text: str, catalog: Catalog) -> None:
         self._query_text = query_text.encode()
         self._catalog = catalog
+        self._volatile_call_count = 0
         self._case_variables: list[tree.Variable] = []
         self._converters: dict[str, Callable[[RawNode], Scalar]] = {
             "ARRAYCOERCEEXPR": self._convert_array_cast,
@@ -122,6 +123,7 @@ class ScalarConverter(ABC):
     def _convert_function(self, node: RawNode) -> Scalar:
         function = self._catalog.get_function(int(node["funcid"]))
         pg_type = self._get_type(node["funcresulttype"])
+        self._volatile_call_count += function.volatility is Volatility.VOLATILE
         if function.signature in _CLOCK_FUNCTIONS:
             return tree.ClockValue(pg_type, "timestamptz")
         if oid := _AGE_OIDS.get(function.signature):

@@ -24,6 +24,8 @@ from crossfeed.serving.sql.values.calls import SortItem
 from crossfeed.serving.sql.values.comparison import (
     build_equality_key,
     convert_to_text_numeric,
+    is_float_array,
+    pass_as_text,
     widen_decimal,
 )
 from crossfeed.serving.sql.values.expression import (
@@ -44,6 +46,7 @@ class QueryEmitter(ScalarEmitter):
     def emit_query(self, query: tree.Query) -> Rows:
         hoisted_unnests, self._hoisted_unnests = self._hoisted_unnests, None
         unnest_count = self._unnest_count
+        had_one_input_row, self._has_one_input_row = self._has_one_input_row, False
         if isinstance(query, tree.SetOperation):
             operands = list(map(self.emit_query, query.operands))
             rows = combine_rows(query.operator, query.keeps_duplicates, operands, self._names)
@@ -52,6 +55,7 @@ class QueryEmitter(ScalarEmitter):
             with self._enter_correlation(self._sources.keys() - own_aliases):
                 rows = self._emit_select(query)
         self._hoisted_unnests, self._unnest_count = hoisted_unnests, unnest_count
+        self._has_one_input_row = had_one_input_row
         return rows
 
     def _emit_select(self, select: tree.Select) -> Rows:
@@ -60,14 +64,18 @@ class QueryEmitter(ScalarEmitter):
         conditions = [self._emit_scalar(select.condition).sql] if select.condition else []
         conditions += self._emit_key_conditions(select)
         where_sql = f" WHERE {' AND '.join(conditions)}" if conditions else ""
+        projections, known_values = self._projections, self._known_values
+        if calls := [node for node in select.volatile_aggregates if not node.window]:
+            sources, where_sql = [self._project_sources(select, calls, sources, where_sql)], ""
         grouping = self._start_grouping(select, sources) if select.group_alias else None
         having_sql = f" WHERE {self._emit_scalar(select.having).sql}" if select.having else ""
         keys = [*select.distinct_keys, *(key.value for key in select.order)]
         nodes = [*select.outputs, *dict.fromkeys(key for key in keys if key not in select.outputs)]
         call_counts = (self._volatile_call_count, self._unnest_count)
-        projections, known_values = self._projections, self._known_values
         projection = self._project_window_keys(select)
         values, unnesting_nodes, read_count = [], set(), len(self._read_values)
+        # DuckDB evaluates a correlated query for all outer rows at once.
+        self._has_one_input_row = not self._outer_aliases and _has_one_input_row(select)
         for node in nodes:
             unnest_count = self._unnest_count
             values.append(self._emit_scalar(node))
@@ -77,7 +85,7 @@ class QueryEmitter(ScalarEmitter):
             # PostgreSQL postpones these calls until it has removed the duplicates.
             raise_unsupported("a set-returning function in the select list of DISTINCT ON with ORDER BY")
 
-        clauses_sql = (f"FROM {_join_late(sources)}" if sources else "") + where_sql
+        clauses_sql = _format_sources(sources) + where_sql
         if grouping:
             groups_sql = _format_grouping(grouping, select, clauses_sql)
             clauses_sql = f"FROM {self._add_text_columns(grouping.alias, groups_sql)}{having_sql}"
@@ -113,6 +121,15 @@ class QueryEmitter(ScalarEmitter):
         self._sources[select.group_alias] = list(map(self._emit_scalar, select.group_keys))
         return [self._emit_scalar(node).sql for node in nodes]
 
+    def _project_sources(
+        self, select: tree.Select, calls: Sequence[tree.Aggregate], sources: list[_LateSql], where_sql: str
+    ) -> _LateSql:
+        """Return a subquery of the rows to be grouped, which evaluates the volatile inputs of `calls`."""
+        projection = DerivedTable(next(self._names))
+        self._input_tables |= dict.fromkeys(calls, projection)
+        self._projections = self._projections | dict.fromkeys(_list_aliases(select.sources), projection)
+        return lambda: projection.format_table(Rows([], _format_sources(sources) + where_sql))
+
     def _start_grouping(self, select: tree.Select, sources: list[_LateSql]) -> Grouping:
         """Emit the group keys. Set-returning calls in them are appended to `sources`."""
         assert select.group_alias
@@ -140,9 +157,11 @@ class QueryEmitter(ScalarEmitter):
     def _project_window_keys(self, select: tree.Select) -> DerivedTable | None:
         """Compute the keys in a subquery. DuckDB refuses one that it deems volatile, as it does `error`."""
         keys = [key for key in select.window_keys if not isinstance(key, tree.ColumnReference)]
-        if not keys:
+        calls = [node for node in select.volatile_aggregates if node.window]
+        if not (keys or calls):
             return None
         projection = DerivedTable(next(self._names))
+        self._input_tables |= dict.fromkeys(calls, projection)
         values = {key: projection.add_value(self._emit_scalar(key)) for key in dict.fromkeys(keys)}
         aliases = [select.group_alias] if select.group_alias else _list_aliases(select.sources)
         self._known_values = self._known_values | values
@@ -350,6 +369,8 @@ class QueryEmitter(ScalarEmitter):
             )
         if node.kind == "SCALAR":
             [value] = rows.values
+            if is_float_array(value.type):
+                return pass_as_text(value, lambda text: f"({rows.format_select([text])})")
             if self._order_dependency_count > dependency_count:
                 value = convert_to_text_numeric(value)  # The digits and the scale must come from one row.
             return value.replace_sql(
@@ -388,6 +409,10 @@ def _join_late(parts: Sequence[_LateSql]) -> str:
     return ", ".join(format_part() for format_part in parts)
 
 
+def _format_sources(sources: Sequence[_LateSql]) -> str:
+    return f"FROM {_join_late(sources)}" if sources else ""
+
+
 def _list_aliases(sources: Sequence[tree.Source]) -> list[str]:
     aliases = []
     for source in sources:
@@ -395,6 +420,11 @@ def _list_aliases(sources: Sequence[tree.Source]) -> list[str]:
             _list_aliases([source.left, source.right]) if isinstance(source, tree.Join) else [source.alias]
         )
     return aliases
+
+
+def _has_one_input_row(select: tree.Select) -> bool:
+    """Return whether the select list is evaluated for at most one row."""
+    return not (select.group_keys or select.grouping_sets) if select.group_alias else not select.sources
 
 
 def _split_conjunction(node: tree.Scalar | None) -> list[tree.Scalar]:

@@ -1,11 +1,13 @@
 """A SELECT whose select list is still open, and the clauses that turn one into another."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 
 from crossfeed.serving.sql.values.comparison import (
     build_equality_key,
+    convert_to_text_numeric,
     has_equal_variants,
+    is_float_array,
     unify_representations,
 )
 from crossfeed.serving.sql.values.expression import Expression
@@ -47,6 +49,13 @@ class DerivedTable:
         return value.replace_sql(
             self.add_column(value.sql), value.scale_sql and self.add_column(value.scale_sql)
         )
+
+    def add_volatile_value(self, value: Expression) -> Expression:
+        """Add a column of its own, since two calls with equal text have different results."""
+        value = convert_to_text_numeric(value) if value.scale_sql else value
+        while value.sql in self.names_by_sql:
+            value = value.replace_sql(f"({value.sql})")
+        return self.add_value(value)
 
     def format_table(self, rows: Rows | None = None) -> str:
         return f"({(rows or Rows([], '')).format_select(self.names_by_sql)}) {self.alias}"
@@ -117,14 +126,17 @@ def remove_duplicates(rows: Rows, keys: Sequence[Expression], alias: str) -> Row
         f"coalesce({sql}, NULL)" if has_equal_variants(key.type) else sql
         for key, sql in zip(keys, build_group_keys(keys), strict=True)
     )
-    # DuckDB keeps a FLOAT as a sort key, which has no negative zero.
-    rows = _cast_reals(rows, "DOUBLE").wrap_in_subquery(alias, f"DISTINCT ON ({', '.join(items)}) ")
-    return _cast_reals(rows, "FLOAT")
+    # DuckDB keeps a FLOAT or a list as a sort key, which has no negative zero.
+    rows = _cast_floats(rows, lambda value: "VARCHAR" if value.type.element else "DOUBLE")
+    rows = rows.wrap_in_subquery(alias, f"DISTINCT ON ({', '.join(items)}) ")
+    return _cast_floats(rows, lambda value: value.duckdb_type)
 
 
-def _cast_reals(rows: Rows, duckdb_type: str) -> Rows:
+def _cast_floats(rows: Rows, get_target_type: Callable[[Expression], str]) -> Rows:
     values = [
-        replace(value, sql=f"CAST({value.sql} AS {duckdb_type})") if value.type is FLOAT4 else value
+        value.replace_sql(f"CAST({value.sql} AS {get_target_type(value)})")
+        if value.type is FLOAT4 or is_float_array(value.type)
+        else value
         for value in rows.values
     ]
     return replace(rows, values=values)

@@ -5,7 +5,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 
 from crossfeed.serving.admission import check_cancellation
 from crossfeed.serving.errors import SqlError, SqlState
@@ -41,6 +41,7 @@ class ScalarEmitter(ABC):
 
     A subclass fills these, by alias: `_sources` has the columns, `_subqueries` what outputs those that are
     read, `_projections` a further subquery that they pass through, and `_groupings` the aggregates.
+    `_input_tables` has the projection that evaluates each aggregate's volatile inputs.
     """
 
     def __init__(self, catalog: Catalog, context: TranslationContext) -> None:
@@ -52,12 +53,14 @@ class ScalarEmitter(ABC):
         self._known_values: dict[tree.Scalar, Expression] = {}
         self._subqueries: dict[str, DerivedTable] = {}
         self._projections: dict[str, DerivedTable] = {}
+        self._input_tables: dict[tree.Aggregate, DerivedTable] = {}
         self._read_aliases: list[str] = []
         self._read_values: list[tuple[str, Expression]] = []
         self._outer_aliases: frozenset[str] = frozenset()
         self._text_columns: dict[str, TextColumns] = {}
         self._volatile_call_count = 0
         self._unnest_count = 0
+        self._has_one_input_row = False
         self._is_in_repeated_subquery = False
         self._order_dependency_count = 0
         self._hoisted_unnests: DerivedTable | None = None
@@ -247,6 +250,7 @@ class ScalarEmitter(ABC):
         call.date_style, call.has_other_rules = self._context.date_style, self._context.has_other_rules
         self._volatile_call_count += function.volatility is Volatility.VOLATILE
         if function.returns_set:
+            call.is_evaluated_once = self._has_one_input_row
             return self._build_unnest(translate_call(call))
         if function.is_strict and any(argument.is_null for argument in arguments):
             return build_constant(None, result_type)
@@ -296,13 +300,14 @@ class ScalarEmitter(ABC):
     def _emit_aggregate(self, node: tree.Aggregate) -> Expression:
         self._read_aliases.append(node.group_alias)
         self._order_dependency_count += node.window is not None
-        filter_sql = self._emit_scalar(node.filter).sql if node.filter else None
+        condition = node.filter and (self._project_input(node, node.filter) or self._emit_scalar(node.filter))
+        filter_sql = condition.sql if condition else None
 
-        def apply_filter(choices: Sequence[str]) -> str:
-            return f"CASE WHEN {filter_sql} THEN {choices[0]} END"
-
+        @cache  # A sort key may be an argument too.
         def emit_input(input_node: tree.Scalar) -> Expression:
             """DuckDB would also evaluate it, and perhaps fail, on the rows that FILTER excludes."""
+            if value := self._project_input(node, input_node):
+                return value
             value = self._emit_scalar(input_node)
             if (
                 not filter_sql
@@ -311,8 +316,7 @@ class ScalarEmitter(ABC):
                 or isinstance(input_node, tree.ColumnReference)
             ):
                 return value
-            filtered = value.replace_sql(*(apply_filter([sql]) for sql in list_stored_parts([value])))
-            return replace(filtered, origin=Choice([value], apply_filter))
+            return _filter_value(value, filter_sql)
 
         clauses = AggregateClauses(
             node.is_distinct,
@@ -326,6 +330,22 @@ class ScalarEmitter(ABC):
         return translate_call(
             Call(node.call.function, arguments, node.type, self._context.time_zone, clauses=clauses)
         )
+
+    def _project_input(self, node: tree.Aggregate, input_node: tree.Scalar) -> Expression | None:
+        """Return a volatile `input_node` as a column. A template may pass it to several aggregates."""
+        if not (table := self._input_tables.get(node)):
+            return None
+        projections, call_count = self._projections, self._volatile_call_count
+        self._projections = {alias: other for alias, other in projections.items() if other is not table}
+        value = self._emit_scalar(input_node)
+        is_projected = self._volatile_call_count > call_count and not (value.is_constant or value.fields)
+        if is_projected and node.filter:
+            call_count = self._volatile_call_count
+            condition = self._emit_scalar(node.filter)
+            if self._volatile_call_count == call_count:  # A second evaluation would select other rows.
+                value = _filter_value(value, condition.sql)
+        self._projections = projections
+        return table.add_volatile_value(value) if is_projected else None
 
     def _emit_window(self, window: tree.Window) -> str:
         partition = [build_equality_key(self._emit_scalar(key)) for key in window.partition]
@@ -351,6 +371,14 @@ class ScalarEmitter(ABC):
             f"EXCLUDE {window.exclusion}" if window.exclusion else "",
         ]
         return f"({' '.join(filter(None, clauses))})"
+
+
+def _filter_value(value: Expression, filter_sql: str) -> Expression:
+    def apply_filter(choices: Sequence[str]) -> str:
+        return f"CASE WHEN {filter_sql} THEN {choices[0]} END"
+
+    filtered = value.replace_sql(*(apply_filter([sql]) for sql in list_stored_parts([value])))
+    return replace(filtered, origin=Choice([value], apply_filter))
 
 
 def _is_connective(node: tree.Application) -> bool:

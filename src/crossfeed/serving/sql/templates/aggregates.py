@@ -20,10 +20,12 @@ from crossfeed.serving.sql.values.comparison import (
     build_equality_key,
     build_sort_key,
     convert_to_text_numeric,
+    is_float_array,
+    pass_as_text,
 )
 from crossfeed.serving.sql.values.expression import MAX_PRECISION, Expression, build_decimal, get_duckdb_type
 from crossfeed.serving.sql.values.text_format import format_text, split_array_text
-from crossfeed.serving.wire.pg_types import NUMERIC
+from crossfeed.serving.wire.pg_types import INT8, NUMERIC
 
 TEMPLATES = TemplateTable()
 
@@ -37,6 +39,7 @@ _VARIANCES = ("variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stdde
 _NOT_FINITE_ERROR = build_error("a statistic of floats is infinite or NaN", "22003")
 # PostgreSQL fails if a running sum overflows, and for `avg` also a sum of squares. Within these, neither can.
 _SUMMAND_LIMITS = {"sum": "1e290", "avg": "1e140"}
+_INT8_BASE = 3_037_000_500  # The square root of 2**63, rounded up: a product of two digits is an int8.
 _MAX_SUM_SCALE = 59
 _SUM_SCALE_ERROR = build_error(f"a sum of values with over {_MAX_SUM_SCALE} decimal places is not supported")
 
@@ -159,9 +162,8 @@ def _translate_exact_average(call: Call, value: Expression) -> Expression | None
 
 @TEMPLATES.register(*(f"{name}({type_name})" for name in _VARIANCES for type_name in _EXACT_TYPES))
 def _translate_exact_variance(call: Call, value: Expression) -> str | None:
-    name, number = call.function.name, convert_to_numeric(value)
-    total = _translate_exact_sum(call, value)
-    squares = _translate_exact_sum(call, translate_product(call, number, number))
+    name = call.function.name
+    total, squares = _translate_exact_sum(call, value), _sum_squares(call, value)
     if not (total and squares) or get_clauses(call).is_distinct:
         return None
     count = _translate_count(call, value)
@@ -178,6 +180,20 @@ def _translate_exact_variance(call: Call, value: Expression) -> str | None:
         f"(CAST({count} AS HUGEINT) * ({count} - {0 if name.endswith('_pop') else 1}))",
     )
     return f"numeric_sqrt({variance})" if name.startswith("stddev") else variance
+
+
+def _sum_squares(call: Call, value: Expression) -> Expression | None:
+    """Three squares of an int8 can overflow 128 bits, so it is split into two digits of `_INT8_BASE`."""
+    if value.type is not INT8:
+        number = convert_to_numeric(value)
+        return _translate_exact_sum(call, translate_product(call, number, number))
+    high, low = f"({value.sql} // {_INT8_BASE})", f"({value.sql} % {_INT8_BASE})"
+    factors = {f"{high} * {high}": _INT8_BASE**2, f"{high} * {low}": 2 * _INT8_BASE, f"{low} * {low}": 1}
+    terms = [
+        f"numeric_multiply(CAST({get_clauses(call).build_call('sum', sql)} AS VARCHAR), '{factor}')"
+        for sql, factor in factors.items()
+    ]
+    return Expression(functools.reduce("numeric_add({}, {})".format, terms), NUMERIC)
 
 
 @TEMPLATES.register("sum(interval)", "avg(interval)")
@@ -203,6 +219,8 @@ def _translate_extremum(call: Call, value: Expression) -> Expression:
         replace(get_clauses(call), is_distinct=False),
         build_sort_key(value),
     )
+    if is_float_array(value.type):
+        return pass_as_text(value, lambda text: clauses.build_call(f"arg_{name}", text, key))
     sql = (
         clauses.build_call(name, key)
         if key == value.sql
@@ -213,7 +231,10 @@ def _translate_extremum(call: Call, value: Expression) -> Expression:
 
 @TEMPLATES.register("any_value(anyelement)")
 def _translate_any_value(call: Call, value: Expression) -> str:
-    return get_clauses(call).build_call("any_value", convert_to_text_numeric(value).sql, is_ordered=True)
+    select_value = functools.partial(get_clauses(call).build_call, "any_value", is_ordered=True)
+    if is_float_array(value.type):
+        return pass_as_text(value, select_value).sql
+    return select_value(convert_to_text_numeric(value).sql)
 
 
 def _get_ordered_clauses(call: Call, value: Expression) -> AggregateClauses:

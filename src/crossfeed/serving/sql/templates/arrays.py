@@ -35,7 +35,8 @@ _MAX_SERIES_LENGTH = 100_000
 
 @TEMPLATES.register(*SERIES_SIGNATURES)
 def _translate_series(call: Call, start: Expression, stop: Expression) -> str:
-    limit = _MAX_CONSTANT_SERIES_LENGTH if start.is_constant and stop.is_constant else _MAX_SERIES_LENGTH
+    has_one_list = call.is_evaluated_once or (start.is_constant and stop.is_constant)
+    limit = _MAX_CONSTANT_SERIES_LENGTH if has_one_list else _MAX_SERIES_LENGTH
     error = build_error(
         f"this generate_series is limited to {limit:,} values: "
         "call it in FROM, with bounds that read no other row",

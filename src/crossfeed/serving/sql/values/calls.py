@@ -67,6 +67,7 @@ class Call:
         clauses: Set for an aggregate or a window function.
         date_style: The session's `DateStyle`, which only PostgreSQL applies.
         has_other_rules: As in `time_zones`, for the name of a zone.
+        is_evaluated_once: Whether a set-returning call is proven to have at most one input row.
     """
 
     function: Function
@@ -78,3 +79,4 @@ class Call:
     clauses: AggregateClauses | None = None
     date_style: str = "ISO, MDY"
     has_other_rules: Callable[[str], bool] = lambda _: False
+    is_evaluated_once: bool = False

@@ -63,6 +63,17 @@ def has_equal_variants(pg_type: PgType) -> bool:
     return (pg_type.element or pg_type).name in ("interval", "float4", "float8")
 
 
+def is_float_array(pg_type: PgType) -> bool:
+    """DuckDB's aggregates keep a list as a sort key, which has no negative zero. The list's text has one."""
+    return pg_type.name in ("_float4", "_float8")
+
+
+def pass_as_text(value: Expression, select_text: Callable[[str], str]) -> Expression:
+    """Return the value whose text `select_text` picks among the texts of `value`."""
+    text = select_text(f"CAST({value.sql} AS VARCHAR)")
+    return value.replace_sql(f"CAST({text} AS {value.duckdb_type})")
+
+
 def build_equality_key(value: Expression) -> str:
     """Return SQL that is NULL where `value` is, and equal for equal values of one representation."""
     if value.type is NUMERIC and not value.precision:

@@ -1,0 +1,14 @@
+# `stddev` of huge integers overflowed
+
+**Found by:** the gateway's developer, from a lead.
+
+**Cause:** The squares of `bigint` values were summed in 128 bits, which three values near 2^63 overflow.
+
+**Fix:** A value is split into two digits of base 3,037,000,500. Each product of two digits fits 64 bits, so the three sums cannot
+overflow, and they are combined exactly.
+
+**Cost and limits:** At first these sums took 240 ms instead of 22 ms for 5 million rows, because the scan kernel cannot divide. It now knows the
+quotient and remainder of a value below its divisor, which covers every column whose squares it could compute before: 24 ms. The squares of a
+fixed-scale `numeric` still fail beyond 38 digits (`test_variance_of_huge_fixed_scale_values` is expected to fail).
+
+**Test:** `test_variance_of_huge_integers_is_exact`
