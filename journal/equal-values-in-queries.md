@@ -15,6 +15,11 @@ and a `real` passes through `DISTINCT ON` as a `DOUBLE`. `AND CHAIN` needs a tra
 **Arrays:** An array of floats passes through `DISTINCT ON`, `min`, `max`, `any_value` and a scalar subquery as text, which keeps the sign.
 Test: `test_zero_in_an_array_keeps_its_sign`.
 
+**Sums:** PostgreSQL's sum of floats is -0 if all values are. A second aggregate, `bool_and(signbit(x))`, restores that, and the scan kernel
+computes it. Every sum of floats pays. On 5 million rows of a busy machine, the medians of nine runs went from 22 to 26 ms for 10 groups,
+from 26 to 56 ms for the top 10 of 500,000 groups, and from 4 to 13 ms for a range of 1,000 rows. Neither the pruning of top groups nor the final
+projection in Arrow knows the new expression. Test: `test_sum_of_negative_zeros_keeps_its_sign`.
+
 **Left as it is:**
 
 - PostgreSQL's `RESET ALL` skips a setting after `SET LOCAL ... TO DEFAULT`, so the session's value returns at `COMMIT`. The gateway resets it.

@@ -26,11 +26,6 @@ def test_group_that_having_removes_causes_no_error_in_duckdbs_dialect(tmp_path):
         assert connection.execute(sql).fetchall() == [(50,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sum's initial state is positive zero")
-def test_sum_of_negative_zeros_keeps_its_sign(connection):
-    assert "-0" in str(connection.execute("SELECT sum(-(order_id * 0::float8)) FROM freight").fetchone())
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the function reads the word without a cast")
 def test_word_computed_in_a_document_has_the_time_of_the_transaction(connection):
     with connection.transaction():

@@ -294,3 +294,17 @@ def test_volatile_input_of_an_aggregate_is_evaluated_once_for_each_row(reference
         "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY floor(random()) + id) FROM typed",
     ]
     check_equal_answers(reference, any_gateway, queries)
+
+
+def test_sum_of_negative_zeros_keeps_its_sign(reference, any_gateway):
+    queries = [
+        sql.format(value)
+        for value in ("f4", "f8", "f8 * -1", "-(id * 0::float8)", "(id % 3 - 1) * -1::float8")
+        for sql in (
+            "SELECT sum({0})::text, sum({0}) FILTER (WHERE id < 0) FROM variants",
+            "SELECT id, sum({0}), sum(DISTINCT {0}), avg({0}) FROM variants GROUP BY id",
+            "SELECT id / 2, sum({0}) FROM variants GROUP BY 1",
+            "SELECT id, sum({0}) OVER (ORDER BY id ROWS 1 PRECEDING) FROM variants",
+        )
+    ]
+    check_equal_answers(reference, any_gateway, queries)

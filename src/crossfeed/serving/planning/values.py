@@ -52,6 +52,7 @@ _CHECKED_SUMMAND = re.compile(
 )
 _UNARY_OPERATORS: dict[str | None, Operator] = {
     "isinf": "isinf",
+    "signbit": "signbit",
     "isfinite": "isfinite",
     "epoch_us": "epoch_us",
 }

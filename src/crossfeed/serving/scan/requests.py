@@ -10,6 +10,7 @@ from crossfeed.model.plan import InputColumn
 Operator = Literal[
     "", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=", "AND", "OR", "NOT", "IS NULL", "IF", "COALESCE",
     "BETWEEN", "CAST", "HOURLY", "IN", "isinf", "isfinite", "epoch_us", "SUMMAND", "QUOTIENT", "//", "%",
+    "signbit",
 ]  # fmt: skip
 
 Value = Union[InputColumn, "Call"]

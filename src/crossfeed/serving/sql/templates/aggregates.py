@@ -67,7 +67,7 @@ def _translate_equivalent_aggregate(call: Call, *values: Expression) -> str:
     return get_clauses(call).build_call(name, *(value.sql for value in values))
 
 
-@TEMPLATES.register("sum(int2)", "sum(int4)", "sum(float4)", "regr_count(float8,float8)")
+@TEMPLATES.register("sum(int2)", "sum(int4)", "regr_count(float8,float8)")
 def _translate_wider_aggregate(call: Call, *values: Expression) -> str:
     return f"CAST({_translate_equivalent_aggregate(call, *values)} AS {get_duckdb_type(call.result_type)})"
 
@@ -79,7 +79,19 @@ def _translate_double_sum(call: Call, value: Expression) -> str:
     error = build_error(f"{name} of a value beyond {limit} could overflow", "22003")
     is_too_large = f"isfinite(x) AND (x > {limit} OR x < -{limit})"
     summand = f"invoke(lambda x: CASE WHEN {is_too_large} THEN {error} ELSE x END, {value.sql})"
-    return get_clauses(call).build_call(name, summand)
+    total = get_clauses(call).build_call(name, summand)
+    return _restore_zero_sign(call, value, total) if name == "sum" else total
+
+
+@TEMPLATES.register("sum(float4)")
+def _translate_real_sum(call: Call, value: Expression) -> str:
+    return _restore_zero_sign(call, value, _translate_wider_aggregate(call, value))
+
+
+def _restore_zero_sign(call: Call, value: Expression, total: str) -> str:
+    """DuckDB's sum starts at 0. PostgreSQL's starts at the first value, so it is -0 if all values are."""
+    is_negative = get_clauses(call).build_call("bool_and", f"signbit({value.sql})")
+    return f"CASE WHEN {total} = 0 AND {is_negative} THEN -abs({total}) ELSE {total} END"
 
 
 def _check_finite(sql: str) -> str:
