@@ -204,3 +204,16 @@ def test_range_that_none_of_its_workers_can_load_moves_to_another():
         assert runner.worker is cluster.membership.workers[2]
 
     asyncio.run(place_range())
+
+
+def test_worker_that_was_demoted_last_is_chosen_last():
+    async def demote_both_workers():
+        cluster = Cluster(range_count=2)
+        for _ in range(2):
+            await cluster.add_worker()
+        await cluster.wait_for_runners(2, {2: 4})
+        for worker in (workers := cluster.membership.workers):
+            cluster.membership.demote_worker(worker.address)
+        assert cluster.membership.get_placement(2) == [workers, workers]
+
+    asyncio.run(demote_both_workers())

@@ -32,12 +32,14 @@ from crossfeed.model.errors import (
     UnreadableObjectError,
 )
 from crossfeed.storage.export_record import read_export_records
+from crossfeed.storage.marker import check_marker
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import read_catalog
 
 _LEASE_KEY = "leases/exporter"
 _POLL_INTERVAL = 0.2
 _PIN_REPORT_INTERVAL = 1.0
+_STORE_CHECK_INTERVAL = 5.0
 _UNPUBLISHED_POLL_INTERVAL = 1.0
 _MAX_RETRY_DELAY = 30.0
 _logger = logging.getLogger(__name__)
@@ -81,9 +83,8 @@ def _export_tables(
 ) -> None:
     while True:
         try:
-            return _export_while_elected(
-                storage, watcher, Lease(storage.metadata, _LEASE_KEY), unreadable_objects
-            )
+            lease = Lease(storage.metadata, _LEASE_KEY, store=storage.objects)
+            return _export_while_elected(storage, watcher, lease, unreadable_objects)
         except FencedError as error:
             _logger.warning("waiting as a standby: %s", error)
             time.sleep(HANDOVER_DELAY)
@@ -93,6 +94,7 @@ def _export_while_elected(
     storage: PipelineStorage, watcher: ConfigWatcher, lease: Lease, unreadable_objects: _UnreadableObjects
 ) -> None:
     threads: dict[str, threading.Thread] = {}
+    store_checks = Backoff(_STORE_CHECK_INTERVAL, _STORE_CHECK_INTERVAL)
     # An export that is only in this node's file is about to be applied.
     while (exports := watcher.config.exports) or watcher.file_config.exports:
         lease.check()
@@ -101,6 +103,11 @@ def _export_while_elected(
             arguments = (storage, watcher, lease, url, unreadable_objects)
             threads[url] = threading.Thread(target=_export_periodically, args=arguments)
             threads[url].start()
+        if store_checks.is_due():
+            store_checks.record_attempt()
+            # The lease is offered after a failed request, and an export that hangs on its table sends none.
+            with suppress(CrossfeedError):
+                check_marker(storage)
         time.sleep(_POLL_INTERVAL)
     _logger.info("exiting, because no view has an [export] section")
 

@@ -131,9 +131,11 @@ class Membership:
             placement = self._place_ranges(placement)
             self._balanced_counts.add(range_count)
         self._placements[range_count] = placement
-        if demoted := self._demoted_until:
-            return [sorted(holders, key=lambda worker: worker.address in demoted) for holders in placement]
-        return placement
+        return list(map(self._sort_by_demotion, placement)) if self._demoted_until else placement
+
+    def _sort_by_demotion(self, workers: list[Worker]) -> list[Worker]:
+        """The worker that was demoted last is the least likely to have recovered."""
+        return sorted(workers, key=lambda worker: self._demoted_until.get(worker.address, 0.0))
 
     def get_build_placement(self, build: int, range_count: int) -> list[list[Worker]]:
         """Like `get_placement`, but all builds with one range are placed like the ranges of one view."""
@@ -146,7 +148,7 @@ class Membership:
         if self._usable_workers is not None and _SINGLE_RANGES not in self._balanced_counts:
             placements.update(zip(placements, self._place_ranges([*placements.values()]), strict=True))
             self._balanced_counts.add(_SINGLE_RANGES)
-        return [sorted(placements[build], key=self.is_demoted)]
+        return [self._sort_by_demotion(placements[build])]
 
     def forget_single_range(self, build: int) -> None:
         self._single_range_placements.pop(build, None)

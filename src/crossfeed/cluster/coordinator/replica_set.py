@@ -250,11 +250,12 @@ class ReplicaSet:
         if primary and primary.is_warm(head, self._committed_at, _MAX_WAIT_FOR_PRIMARY):
             return primary if is_primary_ready else None
         ready = [state for state in states.values() if state.is_ready(head)]
-        if primary and primary.head is not None and not primary.worker.is_quarantined:
+        if any(state.head is not None and not state.worker.is_quarantined for state in states.values()):
             ready = [state for state in ready if not state.worker.is_quarantined]
-        if primary and primary.is_catching_up(_MAX_WAIT_AFTER_DEMOTION):
+        is_demoted = self._membership.is_demoted
+        if primary and not is_demoted(primary.worker) and primary.is_catching_up(_MAX_WAIT_AFTER_DEMOTION):
             # A step that starts on a demoted worker is not abandoned for that worker's slowness.
-            ready = [state for state in ready if not self._membership.is_demoted(state.worker)]
+            ready = [state for state in ready if not is_demoted(state.worker)]
         return next(iter(ready), None)
 
     def _start_waiting_loads(self) -> None:
