@@ -2,11 +2,16 @@
 
 From the independent testers and the developers. Each is a suspicion from reading the code or a single observation, and has no test.
 
+- **Views.** `list_transform([1, 2], lambda x: numeric_column)` is refused. A split backfill step under a partition, or with lookups that expire.
+  With 13 ranges on saturated cores, workers were reported silent and the lag reached 123 s.
 - **Queries.** A large series under `LIMIT` is sorted first. `txid_current()` is denied in DuckDB's dialect.
   The type `clock_text` shows in `pg_type`. A query that loses two nodes of a shard fails, also in a rolling restart.
-- **Gateway.** Zeroed pages
-  and `pg_xact` of a gateway's PostgreSQL have no checksum. A view's own SQL has no guard against deep JSON.
-- **PostgreSQL.** A cut of the active capture's link to its source cost 11.4 s.
+- **Gateway.** Zeroed pages and `pg_xact` of a gateway's PostgreSQL have no checksum. A view's own SQL has no guard against deep JSON. Deep `json_set` paths.
+- **PostgreSQL.** A cut of the active capture's link to its source cost 11.4 s, and once 12.4 s. An old primary that returns first in a URL with two
+  hosts left a view stale. "Lacks a row that its log has" started a new log under DDL. A locked table delayed other views' lookups by 13 s.
+  Generated partition columns on 14 and 15. `concat` and `array_to_string` drop the padding of a `bpchar`.
 - **MongoDB.** On 8.2, a shard that is both added and removed during one outage.
-- **Cluster.** An upgrade with separate `crossfeed node` processes. The exporter under lost replies.
+- **Valkey.** Migrating the same slots every 2 s held views for 24 s. With kills of capture, rows still differed 7 s after the load, and nobody waited longer.
+- **Cluster.** Reordering URLs with no free replication slot left a view stale. One `verify --repair --force` in 31 hung for 127 s after its repair was
+  published. A rebuild may copy another view's wrong mirror. A forward step of the exporter's clock shortens retention.
 - **Fault tests.** The cluster fault tests never reach their first fault with about 0.6 cores each.
