@@ -9,7 +9,8 @@ import msgspec
 import pytest
 
 from crossfeed.model.errors import LogGapError
-from tests.sources.postgres.database import LARGE_TEXT
+from crossfeed.sources.postgres import schema_changes
+from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 from tests.sources.replica import Replica
 from tests.waiting import wait_until
 
@@ -288,3 +289,41 @@ def test_position_advances_although_each_batch_finds_a_dropped_partition(parts):
             parts.execute(f"DROP TABLE part_{key}")
             replica.read_batch()
         assert replica.checkpoint.position.log_offset >= head
+
+
+@pytest.mark.parametrize(
+    ("log_method", "statement", "is_stopped"),
+    [
+        ("stream", "", False),
+        ("stream", "", True),
+        ("stream", "TRUNCATE spare", False),
+        (
+            "stream",
+            "ALTER TABLE parts ALTER amount TYPE int8; ALTER TABLE spare ALTER amount TYPE int8",
+            True,
+        ),
+        ("poll", "", False),
+    ],
+)
+def test_partition_that_was_written_before_its_attachment_is_captured(
+    parts, monkeypatch, log_method, statement, is_stopped
+):
+    """Only PostgreSQL 14 needs the restart of decoding. The patch makes later versions run it too."""
+    monkeypatch.setattr(schema_changes, "_ATTACH_INVALIDATION_VERSION", float("inf"))
+    settings = {"egress_cost_per_gb": 0.09} if log_method == "poll" else {}
+    source = create_postgres_source(parts.url, **settings)
+    with parts.replicate("parts", source=source) as replica:
+        if is_stopped:
+            replica.session.close()
+        parts.execute(f"UPDATE spare SET amount = 1; {statement}")
+        parts.execute(ATTACH_SPARE)
+        if is_stopped:
+            replica.tables["parts"], replica.table_gaps = parts.describe("parts"), {}
+            replica.reopen()
+        replica.catch_up()
+        if "TYPE" in statement:
+            replica.backfill()
+        for key in (25, 26):
+            parts.execute(f"INSERT INTO parts VALUES ({key}); UPDATE parts SET amount = {key}")
+            parts.assert_replicated(replica)
+            replica.reopen()

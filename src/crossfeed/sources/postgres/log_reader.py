@@ -111,6 +111,11 @@ class LogReader:
         with self._switch_lock:
             self._reader.acknowledge(lsn)
 
+    def restart_decoding(self) -> None:
+        """Continue after the last part, which must end a transaction, in a new server process."""
+        with self._switch_lock:
+            self._start_streaming()
+
     def close(self) -> None:
         self._reader.close()
 

@@ -32,10 +32,14 @@ WHERE status IS NULL OR status = 'aborted'
 
 
 class OpenTransaction:
-    """The messages so far of the transaction with the 32-bit `xid`."""
+    """The messages so far of the transaction with the 32-bit `xid`.
 
-    def __init__(self, xid: int) -> None:
+    With `is_replayed_if_empty`, it has a Begin message even if the server sent none of its changes.
+    """
+
+    def __init__(self, xid: int, is_replayed_if_empty: bool = False) -> None:
         self._xid = xid
+        self._is_replayed_if_empty = is_replayed_if_empty
         self._file = open_temporary_file()
         self._unwritten: list[Messages] = []
         self._pieces: list[list[tuple[int, int, np.dtype]]] = []
@@ -67,7 +71,7 @@ class OpenTransaction:
         xids = changed >> 32 & 0xFFFFFFFF
         aborted_xids = _find_aborted_xids(pool, np.setdiff1d(xids, [self._xid]))
         changed_oids = np.unique(changed[~np.isin(xids, aborted_xids)] & 0xFFFFFFFF)
-        if len(changed_oids):
+        if len(changed_oids) or self._is_replayed_if_empty:
             yield LogPart(
                 Messages.from_bytes(struct.pack(">cQqI", b"B", commit_lsn, commit_time, self._xid)), None
             )

@@ -39,10 +39,11 @@ from crossfeed.sources.postgres.pgoutput import Relation
 from crossfeed.sources.postgres.publication import is_published
 from crossfeed.sources.postgres.publication_filters import omits_needed_rows
 from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION, check_source_types, check_table
-from crossfeed.sources.postgres.transactions import Snapshot, fetch_head_lsn
+from crossfeed.sources.postgres.transactions import Snapshot, emit_barrier, fetch_head_lsn
 from crossfeed.sources.postgres.types import find_enum_type, iterate_members
 
 _IDLE_READING_INTERVAL_SECONDS, _MAX_READING_INTERVAL_SECONDS = 1.0, 5.0
+_ATTACH_INVALIDATION_VERSION = 150000
 # Creating or attaching a partition modifies no catalog row that is visible before its commit.
 _PARTITION_LOCKS_QUERY = """
 SELECT unnest(array_agg(relation::int8) FILTER (
@@ -144,6 +145,8 @@ class SchemaMonitor:
         has_unlogged_changes: Whether rows may have changed without row events since the last checkpoint.
         new_table_names: The tables whose log starts after the last reading of the catalog. A partition that
             the next reading adds to one of them may have rows from before that start.
+        has_stale_decoder: Whether a decoding process goes on omitting a table after that has been attached.
+        decoder_restart_lsns: If so, decoding must start again once the log has passed each of these.
     """
 
     def __init__(self, connection: Connection, tables: Sequence[TableSchema], schema: CapturedSchema) -> None:
@@ -154,6 +157,8 @@ class SchemaMonitor:
         self.gaps: dict[str, str] = {}
         self.has_unlogged_changes = False
         self.new_table_names: set[str] = set()
+        self.has_stale_decoder = connection.info.server_version < _ATTACH_INVALIDATION_VERSION
+        self.decoder_restart_lsns: set[int] = set()
         self._removed_oids: set[int] = set()
         self._read_at = float("-inf")
         self._log_lsn = 0
@@ -478,6 +483,9 @@ class SchemaMonitor:
         attached_oids = {
             item.oid for item, (is_created, *_) in zip(added, states, strict=True) if not is_created
         }
+        if attached_oids and self.has_stale_decoder:
+            lsn = emit_barrier(connection)  # The restart must precede the read, which waits for `lsn`.
+            self.decoder_restart_lsns.add(lsn)
         for relation, (_, is_empty, is_unvacuumed) in zip(added, states, strict=True):
             schema.added_until[relation.oid] = lsn
             if relation.kind == "p":
@@ -487,7 +495,8 @@ class SchemaMonitor:
                 item.oid for item in new.tables[name].list_path_to_root(relation.oid)
             )
             has_first_file = relation.file_node == relation.oid
-            if relation.oid in known_oids or not (is_empty or (is_created and has_first_file)):
+            needs_read = relation.oid in known_oids or (self.has_stale_decoder and not is_created)
+            if needs_read or not (is_empty or (is_created and has_first_file)):
                 self.attachments.append(Attachment(name, relation.name, relation.oid, lsn))
                 is_logged = False
             else:

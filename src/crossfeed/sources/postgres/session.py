@@ -143,6 +143,8 @@ class PostgresSession(SourceSession):
                 return self._repeat_checkpoint()
             changes, logged = self._decode_changes(part.messages, snapshot)
             self._lsn = part.lsn or self._lsn
+            if part.lsn:
+                self._restart_stale_decoder()
             for name, spool in self._spools.items():
                 spool.add_changes(logged.get(name), self._lsn)
             self._update_marker()
@@ -243,6 +245,9 @@ class PostgresSession(SourceSession):
             # may lack a new column. So the first checkpoint must come after both.
             self._blocked.wait_for_writers(connection, new_names)
             self._first_checkpoint_lsn, self._marked_lsns = fetch_head_lsn(connection), None
+            kinds = {state.schema.catalog.tables[name].root.kind for name in new_names}
+            if "p" in kinds and self._monitor.has_stale_decoder:  # Their earlier attachments are unknown.
+                self._monitor.decoder_restart_lsns.add(self._first_checkpoint_lsn)
         self._are_tables_changing = (
             self._deferred.has_removed_table or state.schema.columns.keys() != stored_columns.keys()
         )
@@ -303,6 +308,12 @@ class PostgresSession(SourceSession):
             with self._pool.acquire_reserved() as connection:
                 self._marker, self._marked_lsns = emit_marker(connection), min_lsns
             self._marker_deadline = time.monotonic() + _MARKER_TIMEOUT_SECONDS
+
+    def _restart_stale_decoder(self) -> None:
+        """Call between transactions, before an attached partition is read or a checkpoint follows it."""
+        if passed_lsns := {lsn for lsn in self._monitor.decoder_restart_lsns if lsn <= self._lsn}:
+            self._log.restart_decoding()
+            self._monitor.decoder_restart_lsns -= passed_lsns
 
     def _read_part(self, duration: float) -> LogPart | None:
         """End a part soon after a new marker, before further DDL can postpone the checkpoint again."""

@@ -18,6 +18,8 @@ from crossfeed.sources.postgres.pgoutput import (
 )
 from crossfeed.sources.postgres.replication import MAX_BATCH_BYTES, ReplicationStream
 
+_EMPTY_TRANSACTION_OMISSION_VERSION = 150000
+
 
 class StreamReader:
     """`has_ended_open_transaction` is set when a large transaction ends, and reset by the caller."""
@@ -25,6 +27,7 @@ class StreamReader:
     def __init__(self, pool: ConnectionPool, replication: Connection, start_lsn: int) -> None:
         self.has_ended_open_transaction = False
         self._pool = pool
+        self._has_empty_transactions = replication.info.server_version < _EMPTY_TRANSACTION_OMISSION_VERSION
         self._stream = ReplicationStream(replication, pool, start_lsn, has_open_transactions=True)
         self._parts: Iterator[LogPart] = iter(())
         self._open: dict[int, OpenTransaction] = {}
@@ -104,7 +107,7 @@ class StreamReader:
         kind, xid = message[0], int.from_bytes(message[1:5])
         self._block_xid = xid if kind == STREAM_START else None
         if kind == STREAM_START and xid not in self._open:
-            self._open[xid] = OpenTransaction(xid)
+            self._open[xid] = OpenTransaction(xid, self._has_empty_transactions)
         elif kind == STREAM_COMMIT and xid in self._open:
             yield from self._open[xid].replay_messages(self._pool, message, self._relation_sequence_numbers)
             self._end_transaction(xid)
