@@ -44,3 +44,18 @@ def test_expression_of_a_half_read_cursor_follows_a_new_time_zone(connection):
     connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT 'epoch'::timestamptz::text FROM freight; FETCH c")
     connection.execute("SET TimeZone = 'Asia/Tokyo'")
     assert connection.execute("FETCH c").fetchone() == ("1970-01-01 09:00:00+09",)
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.NotSupportedError, reason="a row value has no field types")
+@pytest.mark.parametrize(("field_type", "time_zone"), [("text", "Asia/Tokyo"), ("timestamptz", "Etc/UTC")])
+def test_started_cursor_returns_a_row_value_that_a_new_time_zone_preserves(connection, field_type, time_zone):
+    sql = f"SELECT ROW('2024-01-01 10:00:00+00'::{field_type}) FROM generate_series(1, 3)"
+    connection.execute(f"SET TimeZone = 'UTC'; BEGIN; DECLARE c CURSOR FOR {sql}; FETCH c")
+    connection.execute(f"SET TimeZone = '{time_zone}'")
+    assert connection.execute("FETCH c").fetchone() == (("2024-01-01 10:00:00+00",),)
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.NotSupportedError, reason="any literal may reach the cast")
+def test_escaped_clock_word_that_is_never_cast_is_accepted(connection):
+    sql = r"SELECT E'due\ntoday', x::date FROM (VALUES ('2024-01-01')) v(x)"
+    assert connection.execute(sql).fetchone()[0] == "due\ntoday"

@@ -12,6 +12,8 @@ from tests.sources.postgres.test_source_types import load_pairs
 # Each of these is `a`.
 EXPRESSIONS = [
     "list_zip([id], [a])[1][2]",
+    *("struct_insert({y: id}, x := a).x", "struct_update({X: id, y: id}, x := a).x"),
+    *("struct_concat({y: id}, {X: a}).x", "struct_extract_at(struct_concat({y: id, z: 'z'}, {x: a}), 3)"),
     *("{X: a, y: 'y'}.x", "{x: a}['x']", "row(id, a)[2]", "struct_extract(struct_pack(a), 'a')"),
     *("{s: {l: [a]}}.s.l[1]", "[{x: b}, {x: a}][2].x", "struct_insert({y: b}, x := a).x"),
     *("(MAP {1: a})[1]", "map_values(MAP {'k': a})[1]", "map_entries(MAP {'k': a})[1].value"),
@@ -73,3 +75,38 @@ def test_only_a_comparison_that_needs_the_lost_type_is_refused(database, column_
     for value in refused:
         with pytest.raises(ConfigError, match="in or from a nested value"):
             plan_query(database, f"SELECT {value} FROM pairs")
+
+
+@pytest.mark.parametrize("column_type", ["citext", "stage"])
+def test_plain_text_beside_a_nested_source_type_is_compared(database, column_type):
+    compare_rows = load_comparer(database, column_type)
+    ordering = """a::TEXT > 'paid' COLLATE "C" """
+    for condition, expected in {
+        "struct_insert({Y: a::TEXT}, x := b).y > 'paid'": ordering,
+        "struct_update({x: id, y: a::TEXT}, x := b).y > 'paid'": ordering,
+        "struct_concat({'y, z': a::TEXT}, {x: b})['y, z'] > 'paid'": ordering,
+        "list_aggregate([a], 'listagg') > 'paid'": ordering,
+        "contains(MAP {coalesce(a::TEXT, ''): b}, 'paid')": "coalesce(a::TEXT, '') = 'paid'",
+        "struct_keys({x: a})[1] > 'X'": "true",
+        "{x: a} IS DISTINCT FROM NULL": "true",
+    }.items():
+        compare_rows(f"SELECT id, {condition} FROM pairs", f"SELECT id, {expected} FROM pairs")
+
+
+def test_search_of_citext_keys_and_comparison_of_concatenated_rows_are_refused(database):
+    load_pairs(database, "citext", VALUES["citext"])
+    for condition in [
+        "contains(MAP {a: id}, 'paid')",
+        "contains([MAP {'k': a}], MAP {'k': 'paid'})",
+        "struct_concat(row(a), row('y'))[1] = 'paid'",
+    ]:
+        with pytest.raises(ConfigError, match="in or from a nested value"):
+            plan_query(database, f"SELECT {condition} FROM pairs")
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigError, reason="map_from_entries has no source type rule")
+def test_plain_value_of_a_map_from_entries_is_compared(database):
+    load_comparer(database, "stage")(
+        "SELECT id, map_from_entries([{k: a, v: 'y'}])[a] > 'x' FROM pairs WHERE a IS NOT NULL",
+        "SELECT id, true FROM pairs WHERE a IS NOT NULL",
+    )

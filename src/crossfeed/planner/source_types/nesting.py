@@ -9,14 +9,14 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from typing import Literal
 
-from crossfeed.model.types import SourceType
+from crossfeed.model.types import SourceType, parse_type
 from crossfeed.planner.source_types import list_functions
 from crossfeed.planner.source_types.comparisons import BINARY_COLLATION
 from crossfeed.planner.source_types.terms import Term, TermBuilder, get_operator_name
 from crossfeed.planner.syntax import Node, build_refusal
 
 # Names are without the prefix `list_` or `array_`.
-_CONSTRUCTORS = {"row", "zip", "struct_pack", "struct_insert", "struct_update"}
+_CONSTRUCTORS = {"row", "zip", "struct_pack", "struct_insert", "struct_update", "struct_concat"}
 _MEMBER_ACCESSES = {"STRUCT_EXTRACT", "ARRAY_EXTRACT", "struct_extract", "struct_extract_at", "extract"}
 _MAP_MEMBERS = {"map_keys": "key"} | dict.fromkeys(
     ("map_values", "map_extract", "map_extract_value", "element_at"), "value"
@@ -31,7 +31,9 @@ _SELECTIONS = {
     *(list_functions.ORDERINGS | list_functions.DEDUPLICATIONS),
     *("flatten", "repeat", "map_entries"),
 }
-_CONVERSION_PATTERN = re.compile(r"OPERATOR_CAST|to_string|string_agg|concat_ws|format|printf|typeof|json|->")
+_CONVERSION_PATTERN = re.compile(
+    r"OPERATOR_CAST|to_string|string_agg|listagg|group_concat|struct_keys|concat_ws|format|printf|typeof|json|->"
+)
 
 
 class NestedType(SourceType, frozen=True):
@@ -101,12 +103,15 @@ def infer_source_type(builder: TermBuilder, node: Node, operands: Sequence[Term]
     if not any(types) or _CONVERSION_PATTERN.search(name):
         return None
     if name in _CONSTRUCTORS:
-        names = [item["name"].lower() or str(number) for number, item in enumerate(node["arguments"], 1)]
-        fields = list(zip(names, types, strict=True))
-        is_update = name in ("struct_insert", "struct_update")
-        if is_update and not _get_fields(types[0]):
-            return _build_unknown_type(types)
-        return _build_fields_type(_get_fields(types[0]) | dict(fields[1:]) if is_update else dict(fields))
+        fields: dict[str, SourceType | None] = {}
+        for index, (argument, source_type) in enumerate(zip(node["arguments"], types, strict=True)):
+            if name == "struct_concat" or (index == 0 and name in ("struct_insert", "struct_update")):
+                if not (field_names := _list_field_names(builder.find_type(operands[index]))):
+                    return _build_unknown_type(types)
+                fields |= {key: find_member_type(source_type, key) for key in field_names}
+            else:
+                fields[argument["name"].lower() or str(index + 1)] = source_type
+        return _build_fields_type(fields)
     if list_functions.is_transform(name) or name == "reduce":
         return types[1]
     is_nested = any(isinstance(item, NestedType) for item in types)
@@ -129,6 +134,20 @@ def infer_source_type(builder: TermBuilder, node: Node, operands: Sequence[Term]
         return merge_types([item for item, sql in zip(types, sql_types, strict=True) if "VARCHAR" in sql])
     containers = [item for item, sql in zip(types, sql_types, strict=True) if item and sql != "VARCHAR"]
     return types[0] if containers and name in _SELECTIONS else _build_unknown_type(containers)
+
+
+def is_map_with_plain_keys(builder: TermBuilder, term: Term) -> bool:
+    """Return whether `term` is a map in which only the values have a source type."""
+    if not term.source_type or term.is_list or find_member_type(term.source_type, "key"):
+        return False
+    return builder.find_type(term).startswith("MAP(")
+
+
+def _list_field_names(sql_type: str) -> list[str]:
+    """Return the lowercase field names of `sql_type`, or none unless it is a struct with named fields."""
+    if not (sql_type.startswith("STRUCT(") and sql_type.endswith(")")):
+        return []
+    return [name.lower() for name, _ in parse_type(sql_type).children]
 
 
 def _get_fields(source_type: SourceType | None) -> dict[str, SourceType | None]:

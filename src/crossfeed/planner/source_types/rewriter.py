@@ -92,7 +92,7 @@ class ExpressionRewriter:
         if not any(term.source_type or term.reads_json for term in operands):
             return Term(replace_operands(node, operands), is_varchar=_returns_varchar(name, operands))
         self.has_source_types = True
-        _check_nested_operands(node, operands)
+        _check_nested_operands(builder, node, operands)
         nested_type = nesting.infer_source_type(builder, node, operands)
         operands = list(map(nesting.erase_nested_type, operands))
         if name == "ARRAY_CONSTRUCTOR":
@@ -171,8 +171,12 @@ class ExpressionRewriter:
         return [Term(replace_operands(row, [key[index] for key in keys])) for index, row in enumerate(rows)]
 
 
-def _check_nested_operands(node: Node, operands: list[Term]) -> None:
+def _check_nested_operands(builder: TermBuilder, node: Node, operands: list[Term]) -> None:
     name, list_name = get_operator_name(node), list_functions.get_function_name(node, operands)
+    if name in _EQUALITIES and sum(not term.is_null for term in operands) == 1:
+        return
+    if name == "contains" and nesting.is_map_with_plain_keys(builder, operands[0]):
+        operands = operands[1:]
     is_search = name in {*_LIST_SEARCHES, *_COLLATED_SEARCHES} or name.startswith("regexp_")
     if is_search or name in (*_EQUALITIES, "nullif") or list_name in list_functions.DEDUPLICATIONS:
         nesting.check_comparison(operands, is_ordered=False)
