@@ -101,6 +101,7 @@ def test_worker_is_demoted_only_if_others_are_much_faster(delays, busy_times, ex
         for index in range(len(delays)):
             address = await network.listen(Address("127.0.0.1", 0), None, create_handler(index))
             membership.workers.append(Worker(await network.connect(address, ignore_message), address))
+        membership.quarantine_worker(membership.workers[0].address)  # As after a slow worker's report.
         task = asyncio.create_task(detector.run())
         while probe_counts[2] < 3:
             detector.report_late_step(dict.fromkeys(membership.workers, ReplicaId(1, 1, 0)))
@@ -109,3 +110,4 @@ def test_worker_is_demoted_only_if_others_are_much_faster(delays, busy_times, ex
 
     asyncio.run(report_late_steps())
     assert [index for index, item in enumerate(membership.workers) if membership.is_demoted(item)] == expected
+    assert (membership.workers[0].quarantined_until == 0) == bool(expected)

@@ -276,6 +276,12 @@ class Membership:
             if worker.address == address:
                 worker.quarantined_until = time.monotonic() + _QUARANTINE_DURATION
 
+    def end_other_quarantines(self, slow_worker: Worker) -> None:
+        """Its link may have caused them. A peer that is really unreachable is reported again."""
+        for worker in self.workers:
+            if worker is not slow_worker:
+                worker.quarantined_until = 0.0
+
     def get_capture_error(self, shard_id: ShardId) -> str | None:
         """Return why the shard's log is not being read, or None if it is or soon should be."""
         if (

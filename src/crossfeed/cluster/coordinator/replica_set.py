@@ -250,12 +250,14 @@ class ReplicaSet:
         if primary and primary.is_warm(head, self._committed_at, _MAX_WAIT_FOR_PRIMARY):
             return primary if is_primary_ready else None
         ready = [state for state in states.values() if state.is_ready(head)]
-        if any(state.head is not None and not state.worker.is_quarantined for state in states.values()):
-            ready = [state for state in ready if not state.worker.is_quarantined]
-        is_demoted = self._membership.is_demoted
-        if primary and not is_demoted(primary.worker) and primary.is_catching_up(_MAX_WAIT_AFTER_DEMOTION):
+        healthy = [
+            state
+            for state in states.values()
+            if not state.worker.is_quarantined and not self._membership.is_demoted(state.worker)
+        ]
+        if any(state.is_catching_up(_MAX_WAIT_AFTER_DEMOTION) for state in healthy):
             # A step that starts on a demoted worker is not abandoned for that worker's slowness.
-            ready = [state for state in ready if not is_demoted(state.worker)]
+            ready = [state for state in ready if state in healthy]
         return next(iter(ready), None)
 
     def _start_waiting_loads(self) -> None:

@@ -74,6 +74,7 @@ class StragglerDetector:
                     _logger.warning(
                         "the worker at %s is slow, so its standbys run its ranges", worker.address
                     )
+                    self._membership.end_other_quarantines(worker)
                     tasks.create_task(self._demote_until_recovered(worker))
                 await asyncio.sleep(_SEARCH_INTERVAL + _SEARCH_INTERVAL_PER_WORKER * len(self._late_replicas))
                 self._late_replicas.clear()
