@@ -4,8 +4,11 @@ docs/fault-tests.md has the steady phase at commit a1ce0f0: 92 of 93 faults kept
 The machine had no idle core for much of that time, so the runs had a raised scheduling priority. The phases `backfill` and `compaction`, and
 `--access prefilter`, were not repeated.
 
-The runs found [a coordinator that never returned to standby](deposed-coordinator-ignores-cancellation.md), and four causes of
+The runs found [a coordinator that never returned to standby](deposed-coordinator-ignores-cancellation.md), and several causes of
 [LIMIT-6](limit-6-worker-on-a-slow-link.md).
+
+LIMIT-6's run also has `pause:minio:90`, in which the export's lag reached 103 s and 83 s against 60. In the first, the exporter's write timed out, and
+the checker's own Delta Lake client got no answer for 80 s. The views' lag was 40 s and 20 s. No fix was attempted.
 
 ## The matrix of release 0.1.0
 

@@ -12,8 +12,10 @@ logged, cost 15.5, 6.1, 4.0, 12.2 and 7.9 s. All runs had three workers, four vi
 | The demoted worker lost its connection to a healthy peer, which was quarantined for that, with its standbys | With the first two fixes, eight faults cost 2.4 to 6.5 s, and once 12.3 s, after such a report | A demoted worker's report names no peer |
 | A pipelined version began just after the demotion, on its parent's workers, and counted as a deliberate use of the slow one | With the first three fixes, `slow-disk:worker` cost 14.4 s, the only miss among the matrix's 93 faults | Only a worker that was demoted before its chain of versions began is exempt |
 | If both holders of a range were demoted, the old primary stayed first, and the second fix passed over the other | The independent tester of takeovers cut one worker off from the store just after the other had recovered: 11 to 20 s | The worker that was demoted last is chosen last. That takes 6.0 to 6.3 s, or 10.1 s if the other is still slow |
+| A report that preceded the demotion quarantined the healthy peer for 20 s | The run of the bug list, repeated, cost 20.0 s. By then a quarantined worker was passed over even for a demoted one, which made it worse | A demotion ends the others' quarantines, and only a worker with neither mark displaces another |
 
-**Limits:** A report that precedes the demotion still quarantines the healthy peer. A search probes up to seven workers instead of three.
+**Still open:** With all fixes, ten faults cost 2.4 to 8.4 s, and once 17.7 s. That one began during a stall of the machine's etcd and MinIO, and the
+healthy peer was quarantined for 1.4 s. Its further cause is unknown, and it has no test. A search now probes up to seven workers instead of three.
 
 **Tests:** `test_worker_is_demoted_only_if_others_are_much_faster`, `test_demoted_worker_does_not_run_while_its_standby_catches_up`,
 `test_demoted_worker_cannot_have_its_peer_quarantined`, `test_successor_leaves_a_worker_that_was_demoted_during_its_parent`,

@@ -7,9 +7,10 @@
 **Cause:** While the new primary was slow to catch up, any ready replica ran the range, including the quarantined worker's. After the fix of
 [LIMIT-6](limit-6-worker-on-a-slow-link.md), the demoted workers' reports did not even start the quarantine.
 
-**Fix:** The report of a worker that was chosen in spite of its demotion counts. A quarantined worker runs a range only while no other has loaded it.
+**Fix:** The report of a worker that was chosen in spite of its demotion counts. A quarantined worker is passed over while a healthy one catches up.
 
-**Still open:** The same three faults then cost 39 s in one run, and the whole 70 s in five. No step began during a quarantine, so the slow standbys
+**Still open:** Passing it over for demoted workers too was undone, since it worsened LIMIT-6. With that, the same three faults cost 39 s in one run,
+and the whole 70 s in five. No step began during a quarantine, so the slow standbys
 probably need that long to read the manifests that they have missed. That has no test.
 
 **Tests:** `test_demoted_worker_cannot_have_its_peer_quarantined`, `test_demoted_worker_does_not_run_while_its_standby_catches_up`

@@ -14,3 +14,6 @@ The drop now leaves a slot of another database alone.
 Not covered, since the previous URL is unknown or has the same identity: a URL that is replaced while capture is stopped, and a physical clone.
 The first has an expected failure, `test_slot_is_released_after_a_url_is_replaced_while_stopped`.
 Tests: `tests/cli/test_removed_shards.py`.
+
+**The load program:** `operations_load.py` can kill the pipeline before a shard's removal is applied. It then counts the refusal "shard 1 has left the file"
+as a violation (seeds 4101 and 4105). That refusal is this fix. A copy that follows its hint passes, and an independent tester confirmed that the copy drops no check.

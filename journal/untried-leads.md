@@ -10,6 +10,7 @@ From the independent testers and the developers. Each is a suspicion from readin
 - **PostgreSQL.** A cut of the active capture's link to its source cost 11.4 s, and once 12.4 s. An old primary that returns first in a URL with two
   hosts left a view stale. "Lacks a row that its log has" started a new log under DDL. A locked table delayed other views' lookups by 13 s.
   Generated partition columns on 14 and 15. `concat` and `array_to_string` drop the padding of a `bpchar`.
+  A constraint that is added after a lookup's snapshot, and dropped between that lookup's commit and its next statement.
 - **MongoDB.** On 8.2, a shard that is both added and removed during one outage.
 - **Valkey.** Migrating the same slots every 2 s held views for 24 s. With kills of capture, rows still differed 7 s after the load, and nobody waited longer.
 - **Cluster.** Reordering URLs with no free replication slot left a view stale. One `verify --repair --force` in 31 hung for 127 s after its repair was
