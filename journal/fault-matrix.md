@@ -10,6 +10,12 @@ The runs found [a coordinator that never returned to standby](deposed-coordinato
 LIMIT-6's run also has `pause:minio:90`, in which the export's lag reached 103 s and 83 s against 60. In the first, the exporter's write timed out, and
 the checker's own Delta Lake client got no answer for 80 s. The views' lag was 40 s and 20 s. No fix was attempted.
 
+## The whole scenario
+
+One run at 2877958 failed `freshness`, with 86.8 s against 5, and no other check. Versions kept up, with a reported lag of at most 9.4 s, but the checker's
+reads queued behind the analysts', whose median was 23 s on gateways that used 1.6 cores each. Another fault run shared the machine for nine of its
+thirteen minutes, but the queue also grew afterwards. It has not been compared with afdb2f6, so it may be a regression.
+
 ## The matrix of release 0.1.0
 
 The whole cluster ran on one 8-core machine, and the sources and their load on a second:

@@ -59,6 +59,7 @@ from crossfeed.storage.records import (
 
 _IDLE_CHECK_INTERVAL = 0.25
 _TRANSIENT_RETRY_DELAY = 0.1
+_HISTORY_REPORT_DELAY = 2.0
 _MISSING_HISTORY_RETRY_DELAY = 0.5
 _MANIFEST_RETRY_DELAY = 1.0
 _logger = logging.getLogger(__name__)
@@ -307,8 +308,14 @@ class ViewMaintainer:
     async def _handle_lookup_failure(self, failed: ViewRecord, attempted_at: float) -> None:
         """Get around any lookup for which the version `failed` may have failed."""
         if self._access.has_history(failed):
-            self._access.try_postpone_lookups(failed, attempted_at)
-            return
+            failure_times = [failed_at for failed_at, _ in self._membership.lookup_failures.values()]
+            has_failed = failed.partial_mirrors and max(failure_times, default=0.0) >= attempted_at
+            if self._access.try_postpone_lookups(failed, attempted_at) or not has_failed:
+                return
+            # A source refuses a position before capture reports that its history has passed it.
+            await asyncio.sleep(_HISTORY_REPORT_DELAY)
+            if self._access.has_history(failed):
+                return
         if self._access.try_hold_sources(failed):
             return
         mirrors = self._access.list_outrun_mirrors(failed) if self._latest.cursors else []
