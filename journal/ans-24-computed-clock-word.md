@@ -23,9 +23,7 @@ The independent tester of queries found that this refused a sort key in another 
 the same name. A sort key that gets a node after the first conversion is now converted too, and copies are first matched with their table.
 
 **Cost and limits:** Without a view, four regular expressions for each value, and one or two more analyses, which are cached. A cast
-that is grouped by in another spelling, such as `d::date` and `CAST(d AS date)`, is refused. Functions that call an input function
-themselves, such as `json_to_record`, have no cast to rewrite. They are refused if a literal or a parameter has the word. If the word is
-also computed, it still has the statement's time: `test_word_computed_in_a_document_has_the_time_of_the_transaction` is expected to fail.
+that is grouped by in another spelling, such as `d::date` and `CAST(d AS date)`, is refused.
 
 **Test:** `test_word_computed_without_a_view_has_the_time_of_the_transaction`,
 `test_computed_cast_that_postgres_merges_with_another_spelling_is_refused`
@@ -34,7 +32,17 @@ also computed, it still has the statement's time: `test_word_computed_in_a_docum
 each time literal that has an `E` or `U&` prefix or a continuation, at one round trip each. The refusal for documents also reads those, and
 JSON's escapes. Tests: `test_word_written_with_an_escape_has_the_time_of_the_transaction`, `test_word_written_with_an_escape_in_a_document_is_refused`.
 
-**Open:** `'10:00 today'` fails with 0A000. A word computed inside a document stays. It exists only at run time, so a refusal before that must
-cover every computed document with a time field. Replacing it in the whole document would change text fields. The input function reads the
-backend's transaction start, which no setting changes, and a backend for each open transaction would exceed the server's 200 connections.
-Not tried: wrapping each document argument in a function that refuses the word at run time.
+**Documents:** `json_to_record` and its relatives call an input function themselves, so a word computed inside a document had the statement's
+time, with a view too. Each document now passes through `check_clock_words` at run time, which raises 0A000. For the record functions it reads only
+the keys of the time fields, so `now` in a text field passes, as in `pg_proc`. A path can reach any value, so SQL/JSON and `XMLTABLE` have their whole
+input checked, and an XPath that may compute a time's text is refused. Rejected: replacing the word in the whole document changes text fields; no
+setting changes the backend's transaction start; a backend for each open transaction would exceed the server's 200 connections.
+
+That made the refusal of every literal with a word beside a computed cast unnecessary, which had hit `E'due\ntoday'`. Such casts now have the right answer.
+
+The developer's search for the same mistake found more wrong times. `'now()'::timestamptz` was exempt from replacement, and is replaced now. The text of
+a row, `'{n\ow}'::date[]` and `'today10:00'` are refused: whatever may still be a word after the replacement is an error.
+
+Cost: a PL/pgSQL call for each such document or computed cast, not measured. Tests: tests/serving/test_clock_words.py.
+
+**Open:** `'10:00 today'` fails.

@@ -199,11 +199,10 @@ def test_computed_cast_that_postgres_merges_with_another_spelling_is_refused(con
         connection.execute("SELECT w::timestamptz FROM reverse('won') w GROUP BY CAST(w AS timestamptz)")
 
 
-@pytest.mark.parametrize("source", ["", ", freight"])
 @pytest.mark.parametrize("text_sql", ["word", "lower('TODAY')"])
-def test_computed_clock_word_is_refused(connection, source, text_sql):
+def test_computed_clock_word_is_refused(connection, text_sql):
     with pytest.raises(errors.FeatureNotSupported, match="computed text"):
-        connection.execute(f"SELECT {text_sql}::date FROM (VALUES ('today')) words(word){source}")
+        connection.execute(f"SELECT {text_sql}::date FROM (VALUES ('today')) words(word), freight")
 
 
 @pytest.mark.parametrize("source", ["", "FROM freight LIMIT 1"])

@@ -26,13 +26,6 @@ def test_group_that_having_removes_causes_no_error_in_duckdbs_dialect(tmp_path):
         assert connection.execute(sql).fetchall() == [(50,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the function reads the word without a cast")
-def test_word_computed_in_a_document_has_the_time_of_the_transaction(connection):
-    with connection.transaction():
-        sql = "SELECT at = now() FROM json_to_record(json_build_object('at', 'no' || 'w')) r(at timestamptz)"
-        assert connection.execute(sql).fetchone() == (True,)
-
-
 @pytest.mark.xfail(strict=True, raises=psycopg.DataError, reason="the squares need over 38 digits")
 def test_variance_of_huge_fixed_scale_values(connection):
     sql = "SELECT var_pop((order_id * 0 + 1e19)::numeric(20)) FROM freight"
@@ -53,9 +46,3 @@ def test_started_cursor_returns_a_row_value_that_a_new_time_zone_preserves(conne
     connection.execute(f"SET TimeZone = 'UTC'; BEGIN; DECLARE c CURSOR FOR {sql}; FETCH c")
     connection.execute(f"SET TimeZone = '{time_zone}'")
     assert connection.execute("FETCH c").fetchone() == (("2024-01-01 10:00:00+00",),)
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.NotSupportedError, reason="any literal may reach the cast")
-def test_escaped_clock_word_that_is_never_cast_is_accepted(connection):
-    sql = r"SELECT E'due\ntoday', x::date FROM (VALUES ('2024-01-01')) v(x)"
-    assert connection.execute(sql).fetchone()[0] == "due\ntoday"

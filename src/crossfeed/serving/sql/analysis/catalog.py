@@ -23,6 +23,11 @@ class EnumType(PgType):
     labels: tuple[str, ...] = ()
 
 
+@dataclass(frozen=True)
+class CompositeType(PgType):
+    fields: tuple[tuple[str, PgType], ...] = ()
+
+
 @dataclass(frozen=True, eq=False)
 class Function:
     """A row of `pg_proc`.
@@ -146,6 +151,13 @@ class Catalog:
             )
             labels = tuple(label for (label,) in rows)
             return EnumType(oid, name, sql_name, int(length), category, "VARCHAR", labels=labels)
+        if category == "C":
+            rows = self._read_rows(f"""
+                SELECT attname, atttypid FROM pg_attribute JOIN pg_type t ON typrelid = attrelid
+                WHERE t.oid = {oid} AND attnum > 0 AND NOT attisdropped ORDER BY attnum
+            """)
+            fields = tuple((field_name, self.get_type(int(type_oid))) for field_name, type_oid in rows)
+            return CompositeType(oid, name, sql_name, int(length), category, "VARCHAR", fields=fields)
         element = self.get_type(int(element_oid)) if element_oid else None
         duckdb_type = f"{element.duckdb_type}[]" if element else "VARCHAR"
         return PgType(oid, name, sql_name, int(length), category, duckdb_type, element)

@@ -8,7 +8,12 @@ from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.analysis.catalog import Catalog, Volatility
 from crossfeed.serving.sql.emitter.context import TranslationContext
 from crossfeed.serving.sql.values.calls import Call
-from crossfeed.serving.sql.values.clock_words import CLOCK_WORD, COMPUTED_WORD_MESSAGE, accepts_clock_words
+from crossfeed.serving.sql.values.clock_words import (
+    COMPUTED_WORD_MESSAGE,
+    POSSIBLE_CLOCK_WORD,
+    contains_time,
+    guard_document_argument,
+)
 from crossfeed.serving.sql.values.expression import Expression, get_cast_name
 from crossfeed.serving.sql.values.text_format import build_constant
 from crossfeed.serving.wire.pg_types import PgType
@@ -33,7 +38,7 @@ class ConstantFolder:
         function = call.function
         if function.signature in _CASTS_THAT_KEEP_TEXT:
             return build_constant(call.arguments[0].constant, call.result_type)
-        arguments = list(map(format_constant, call.arguments))
+        arguments = guard_document_argument(call, list(map(format_constant, call.arguments)))
         if call.is_variadic:
             arguments[-1] = f"VARIADIC {arguments[-1]}"
         sql = f"{function.qualified_name}({', '.join(arguments)})"
@@ -42,7 +47,7 @@ class ConstantFolder:
         return self.evaluate_sql(sql, call.result_type, function.volatility is Volatility.STABLE)
 
     def fold_cast(self, value: Expression, target: PgType) -> Expression:
-        if accepts_clock_words(target) and CLOCK_WORD.search(value.constant or ""):
+        if contains_time(target) and POSSIBLE_CLOCK_WORD.search(value.constant or ""):
             raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, COMPUTED_WORD_MESSAGE)
         return self.evaluate_sql(format_constant(value), target, is_stable=False)
 

@@ -15,10 +15,16 @@ from crossfeed.serving.sql.analysis.catalog import RunQuery
 from crossfeed.serving.sql.analysis.datums import find_string_literal
 from crossfeed.serving.sql.analysis.node_text import RawNode, parse_node_text, remove_locations
 from crossfeed.serving.sql.commands import Parameters
-from crossfeed.serving.sql.lexer import Token, TokenKind, join_tokens
+from crossfeed.serving.sql.lexer import Token, TokenKind, join_tokens, tokenize_sql
 from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.merged_literals import find_merged_literals
-from crossfeed.serving.sql.values.clock_words import CLOCK_WORD, COMPUTED_WORD_MESSAGE, accepts_clock_words
+from crossfeed.serving.sql.values.clock_words import (
+    CLOCK_WORD,
+    COMPUTED_WORD_MESSAGE,
+    POSSIBLE_CLOCK_WORD,
+    accepts_clock_words,
+    contains_time,
+)
 from crossfeed.serving.sql.values.expression import get_cast_name
 from crossfeed.serving.wire.pg_types import PgType
 from crossfeed.serving.wire.protocol import decode_text
@@ -32,6 +38,7 @@ _KEYWORD_TYPES = {
 }
 # The value of such a literal may have a word that its source text lacks.
 _ESCAPE_OR_CONTINUATION = re.compile(r"\b(?:e|u&)'|'[ \t\f]*[\n\r]\s*'", re.IGNORECASE)
+_PATH_NODE = re.compile("JSONRETURNING|TABLEFUNC")
 _JSON_ESCAPE = re.compile(r"\\+(?:u([0-9a-fA-F]{4})|[fnrt])?")
 
 
@@ -85,26 +92,37 @@ class ClockWordReplacer:
     def replace_in_parameters(self, parameters: Parameters, types: Sequence[PgType]) -> Parameters:
         values = list(parameters.values)
         for index, pg_type in enumerate(types):
-            if (
-                accepts_clock_words(pg_type)
-                and (value := values[index])
-                and not parameters.binary_flags[index]
-            ):
-                values[index] = self._replace_words(decode_text(value)).encode()
+            if contains_time(pg_type) and (value := values[index]) and not parameters.binary_flags[index]:
+                text = decode_text(value)
+                text = self._replace_words(text) if accepts_clock_words(pg_type) else text
+                _refuse_possible_word(text)
+                values[index] = text.encode()
         return parameters._replace(values=tuple(values))
 
-    def refuse_computed_words(
-        self, analysis: Analysis, tokens: Sequence[Token], parameters: Parameters
-    ) -> None:
-        """Raise SqlError if a `CLOCK_WORD` that remains in a string may be cast to a date or a time."""
-        texts = [token.text for token in tokens if token.kind is TokenKind.STRING]
-        texts += [value.decode(errors="replace") for value in parameters.values if value]
-        if _ESCAPE_OR_CONTINUATION.search(analysis.sql) and _reads_computed_time(analysis):
-            sql = analysis.sql.encode()
-            offsets = {int(node["location"]) for node in list_nodes(analysis) if node["node"] == "CONST"}
-            texts += map(self._decode_literal, {find_string_literal(sql, offset) or "" for offset in offsets})
-        if any(map(_has_clock_word, texts)) and _reads_computed_time(analysis):
-            raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, COMPUTED_WORD_MESSAGE)
+    def refuse_unreplaced_words(self, analysis: Analysis) -> None:
+        """Raise SqlError if a literal whose type `contains_time` still has a `POSSIBLE_CLOCK_WORD`."""
+        if POSSIBLE_CLOCK_WORD.search(analysis.sql) or _ESCAPE_OR_CONTINUATION.search(analysis.sql):
+            for literal in self._list_literals(analysis, contains_time):
+                _refuse_possible_word(literal)
+
+    def refuse_document_words(self, analysis: Analysis, parameters: Parameters) -> None:
+        """Raise SqlError if a node `reads_time_by_path`, and any literal or parameter has a word."""
+        if _PATH_NODE.search(analysis.tree_text) and any(
+            reads_time_by_path(analysis, node) for node in list_nodes(analysis)
+        ):
+            texts = [token.text for token in tokenize_sql(analysis.sql) if token.kind is TokenKind.STRING]
+            texts += [value.decode(errors="replace") for value in parameters.values if value]
+            if any(map(_has_clock_word, [*texts, *self._list_literals(analysis, lambda _: True)])):
+                raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, COMPUTED_WORD_MESSAGE)
+
+    def _list_literals(self, analysis: Analysis, includes_type: Callable[[PgType], bool]) -> list[str]:
+        sql = analysis.sql.encode()
+        literals = {
+            find_string_literal(sql, int(node["location"]))
+            for node in list_nodes(analysis)
+            if node["node"] == "CONST" and includes_type(analysis.catalog.get_type(int(node["consttype"])))
+        }
+        return [self._decode_literal(literal) for literal in literals if literal]
 
     def _decode_literal(self, literal: str) -> str:
         """Return an equal literal without escapes and continuations."""
@@ -171,26 +189,31 @@ def _replace_literals(
 def _has_clock_word(text: str) -> bool:
     """Return whether `text` has a `CLOCK_WORD`, as it is or when read as JSON."""
     decoded = _JSON_ESCAPE.sub(lambda match: chr(int(match[1], 16)) if match[1] else " ", text)
-    return any(map(CLOCK_WORD.search, {text, decoded}))
+    return any(map(POSSIBLE_CLOCK_WORD.search, {text, decoded}))
 
 
-def _reads_computed_time(analysis: Analysis) -> bool:
-    return any(node["node"] != "CONST" for node in _list_inputs(analysis)) or any(
-        _reads_time_from_document(analysis, node) for node in list_nodes(analysis)
+def _refuse_possible_word(text: str) -> None:
+    if POSSIBLE_CLOCK_WORD.search(text):
+        raise build_unreplaced_word_error()
+
+
+def build_unreplaced_word_error() -> SqlError:
+    return SqlError(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "this use of a literal such as 'now' or 'today' is not supported",
+        "use now() or current_date",
     )
 
 
-def _reads_time_from_document(analysis: Analysis, node: RawNode) -> bool:
-    """Return whether `node` may read a field of JSON or XML as a type that `accepts_clock_words`."""
-    if node["node"] == "FUNCEXPR":
-        return "_populate_record" in analysis.catalog.get_function(int(node["funcid"])).name
+def reads_time_by_path(analysis: Analysis, node: RawNode) -> bool:
+    """Return whether `node` is SQL/JSON syntax or an XMLTABLE with an output that `contains_time`."""
     if node["node"] == "JSONRETURNING":
         oids = [node["typid"]]
-    elif node["node"] in ("RANGETBLFUNCTION", "TABLEFUNC"):
-        oids = (node.get("coltypes") or node["funccoltypes"])[1:]  # The first item is the list's type.
+    elif node["node"] == "TABLEFUNC":
+        oids = node["coltypes"][1:]  # The first item is the list's type.
     else:
         return False
-    return any(accepts_clock_words(analysis.catalog.get_type(int(oid))) for oid in oids)
+    return any(contains_time(analysis.catalog.get_type(int(oid))) for oid in oids)
 
 
 def _list_inputs(analysis: Analysis) -> list[RawNode]:

@@ -4,7 +4,7 @@ The tree has no node for a grouping or sort key that equals an output, so such a
 its tokens. That is a guess, and PostgreSQL's analysis of the converted query checks it.
 """
 
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 
 from crossfeed.serving.admission import check_cancellation
 from crossfeed.serving.errors import SqlError, SqlState
@@ -36,6 +36,25 @@ def convert_computed_texts(analysis: Analysis, try_analysis: Callable[[str], Ana
         "this spelling of a cast from computed text to a date or a time is not supported",
         "write each copy of the cast alike, or group and sort by the output's position",
     )
+
+
+def convert_cast_operands(sql: str, casts: Collection[RawNode], conversion: str) -> str:
+    """Return `sql` with the postfix `conversion` on the operand of each of `casts` that has a location."""
+    editor = _CastEditor(sql)
+    operands = {editor.find_operand(int(node["location"])) for node in casts}
+    return editor.convert_operands([operand for operand in operands if operand], conversion)
+
+
+def match_brackets(keywords: Sequence[str]) -> dict[int, int]:
+    """Return, by the index of each bracket, the index of the one that closes or opens it."""
+    partners: dict[int, int] = {}
+    open_indexes = []
+    for index, keyword in enumerate(keywords):
+        if keyword in ("(", "["):
+            open_indexes.append(index)
+        elif keyword in (")", "]"):
+            partners |= {open_indexes[-1]: index, index: open_indexes.pop()}
+    return partners
 
 
 def _list_conversions(analysis: Analysis) -> Iterator[str]:
@@ -85,13 +104,7 @@ class _CastEditor:
         self._tokens = list(located.values())
         self._indexes = {offset: index for index, offset in enumerate(located)}
         self._keywords = [token.keyword for token in self._tokens] + ["", "", ""]
-        self._partners: dict[int, int] = {}
-        open_indexes = []
-        for index, keyword in enumerate(self._keywords):
-            if keyword in ("(", "["):
-                open_indexes.append(index)
-            elif keyword in (")", "]"):
-                self._partners |= {open_indexes[-1]: index, index: open_indexes.pop()}
+        self._partners = match_brackets(self._keywords)
 
     def find_operand(self, offset: int) -> range | None:
         """`offset` is that of `::type`, `CAST(operand AS type)` or `type(operand)`."""
@@ -126,13 +139,13 @@ class _CastEditor:
                     copies.add(range(operand.start + index - start, operand.stop + index - start))
         return copies
 
-    def convert_operands(self, operands: Collection[range]) -> str:
+    def convert_operands(self, operands: Collection[range], conversion: str = _CONVERSION) -> str:
         texts = [token.text for token in self._tokens]
         for operand in operands:
             if self._keywords[operand.stop] != "::":
                 texts[operand.start] = "(" + texts[operand.start]
                 texts[operand[-1]] += ")"
-            texts[operand[-1]] += f"{_CONVERSION} "
+            texts[operand[-1]] += f"{conversion} "
         return join_tokens(token._replace(text=text) for token, text in zip(self._tokens, texts, strict=True))
 
     def _split_brackets(self, open_index: int, separator: str) -> Iterator[range]:

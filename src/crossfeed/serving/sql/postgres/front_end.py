@@ -19,12 +19,14 @@ from crossfeed.serving.sql.lexer import tokenize_sql
 from crossfeed.serving.sql.postgres.analyzer import Analysis, Analyzer, Caller
 from crossfeed.serving.sql.postgres.clock import (
     ClockWordReplacer,
+    build_unreplaced_word_error,
     differ_only_in_times,
     normalize_time_literals,
     replace_clock_functions,
 )
 from crossfeed.serving.sql.postgres.computed_casts import convert_computed_texts
 from crossfeed.serving.sql.postgres.connection import list_rows
+from crossfeed.serving.sql.postgres.documents import guard_documents
 from crossfeed.serving.sql.postgres.relations import Relation
 from crossfeed.serving.sql.settings import SessionSettings
 from crossfeed.serving.sql.values.clock_words import accepts_clock_words
@@ -88,9 +90,8 @@ class FrontEnd:
         analysis = self._replace_clock_words(caller, relations, sql, type_oids, includes_text=True)
         if analysis.relations:
             return analysis
-        return convert_computed_texts(
-            analysis, lambda text: self._try_analysis(caller, relations, text, type_oids)
-        )
+        try_analysis = partial(self._try_analysis, caller, relations, type_oids=type_oids)
+        return guard_documents(convert_computed_texts(analysis, try_analysis), try_analysis)
 
     def fetch_rows(self, sql: str) -> list[list[str | None]]:
         """Run a short query with all of the session's settings."""
@@ -156,7 +157,7 @@ class FrontEnd:
         check_parameter_count(query.parameters, len(analysis.parameter_types))
         parameters = self._clock_words.replace_in_parameters(query.parameters, analysis.parameter_types)
         tokens = list(tokenize_sql(analysis.sql))
-        self._clock_words.refuse_computed_words(analysis, tokens, parameters)
+        self._clock_words.refuse_document_words(analysis, parameters)
         flags = expand_format_flags(row_format.binary_flags, len(columns))
         settings = self._settings.get_execution_values()
         if not _SETTINGS_READ_PATTERN.search(analysis.sql):
@@ -217,12 +218,9 @@ class FrontEnd:
                     break
                 analysis = self._try_analysis(caller, relations, sql, type_oids)
             if analysis and (analysis is original or differ_only_in_times(analysis, original)):
+                replacer.refuse_unreplaced_words(analysis)
                 return analysis
-        raise SqlError(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "this use of a literal such as 'now' or 'today' is not supported",
-            "use now() or current_date",
-        )
+        raise build_unreplaced_word_error()
 
     def _try_analysis(
         self, caller: Caller, relations: Sequence[Relation], sql: str, type_oids: tuple[int, ...]

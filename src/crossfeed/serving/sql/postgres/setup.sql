@@ -68,14 +68,46 @@ CREATE OR REPLACE FUNCTION pg_catalog.age(timestamp) RETURNS interval STABLE STR
 CREATE OR REPLACE FUNCTION pg_catalog.age(timestamptz) RETURNS interval STABLE STRICT
     RETURN age(information_schema.current_date()::timestamptz, $1);
 
+-- Whether text has a word such as `now`, also behind the escapes of JSON and the quotes of an array or a row.
+CREATE FUNCTION information_schema.has_clock_word(value text) RETURNS boolean IMMUTABLE STRICT RETURN (
+    SELECT concat_ws(' ', value, decoded, translate(value || ' ' || decoded, '"\', ''))
+        ~* '(^|[^a-z])(now|today|tomorrow|yesterday)([^a-z]|$)'
+    FROM unistr(regexp_replace(regexp_replace(replace(value, '\\', '"'),
+        '\\([bfnrt]|u0000)', ' ', 'g'), '\\(?!u00[0-7][[:xdigit:]])', '"', 'g')) decoded
+);
+
+-- documents.py passes inputs through these. `keys` limits the check to those fields of a JSON object or of an array's objects.
+CREATE FUNCTION information_schema.check_clock_words(document anycompatible, keys text[] = NULL)
+    RETURNS anycompatible STABLE LANGUAGE plpgsql AS $$
+DECLARE
+    content text := document::text;
+BEGIN
+    IF pg_typeof(document) = 'bytea'::regtype THEN
+        content := convert_from(content::bytea, 'UTF8');
+    ELSIF pg_typeof(document) = 'xml'::regtype THEN
+        SELECT string_agg(value, ' ') INTO content
+        FROM xmltable('//node() | //@*' PASSING document COLUMNS value text PATH 'string(.)');
+    ELSIF keys IS NOT NULL AND information_schema.has_clock_word(content) THEN
+        content := CASE json_typeof(content::json) WHEN 'array' THEN content ELSE '[' || content || ']' END;
+        SELECT string_agg(field.value::text, ' ') INTO content
+        FROM json_array_elements(content::json) item, json_each(item.value) field WHERE field.key = ANY (keys);
+    END IF;
+    IF information_schema.has_clock_word(content) THEN
+        RAISE feature_not_supported USING HINT = 'use now() or current_date',
+            MESSAGE = 'this use of computed text such as ''now'' or ''today'' as a date or a time is not supported';
+    END IF;
+    RETURN document;
+END $$;
+CREATE DOMAIN information_schema.checked_text AS text CHECK (information_schema.check_clock_words(VALUE) = VALUE);
+
 -- computed_casts.py passes text through this type before its cast to a date or a time.
 CREATE TYPE information_schema.clock_text AS (value text);
 CREATE FUNCTION information_schema.replace_clock_words(value text) RETURNS information_schema.clock_text STABLE STRICT
-    RETURN ROW(regexp_replace(regexp_replace(regexp_replace(regexp_replace(value,
+    RETURN ROW(information_schema.check_clock_words(regexp_replace(regexp_replace(regexp_replace(regexp_replace(value,
         '\mnow\M', to_char(information_schema.now(), 'YYYY-MM-DD HH24:MI:SS.USOF'), 'gi'),
         '\myesterday\M', (information_schema.current_date() - 1)::text, 'gi'),
         '\mtoday\M', information_schema.current_date()::text, 'gi'),
-        '\mtomorrow\M', (information_schema.current_date() + 1)::text, 'gi'))::information_schema.clock_text;
+        '\mtomorrow\M', (information_schema.current_date() + 1)::text, 'gi')))::information_schema.clock_text;
 CREATE FUNCTION information_schema.get_clock_text(information_schema.clock_text) RETURNS text IMMUTABLE STRICT
     RETURN ($1).value;
 CREATE CAST (text AS information_schema.clock_text) WITH FUNCTION information_schema.replace_clock_words;

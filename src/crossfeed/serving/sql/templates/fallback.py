@@ -16,7 +16,12 @@ from crossfeed.serving.sql.analysis.catalog import EnumType, Volatility
 from crossfeed.serving.sql.templates.fallback_runner import FALLBACK_FUNCTION, MAX_ROW_COUNT, FallbackRequest
 from crossfeed.serving.sql.templates.table import build_error, format_sql
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call
-from crossfeed.serving.sql.values.clock_words import CLOCK_WORDS, COMPUTED_WORD_MESSAGE, accepts_clock_words
+from crossfeed.serving.sql.values.clock_words import (
+    COMPUTED_WORD_MESSAGE,
+    POSSIBLE_CLOCK_WORD,
+    contains_time,
+    guard_document_argument,
+)
 from crossfeed.serving.sql.values.expression import Expression, bind_once, get_cast_name, raise_unsupported
 from crossfeed.serving.sql.values.text_format import format_text, parse_text
 from crossfeed.serving.wire.pg_types import TEXT, PgType
@@ -35,8 +40,8 @@ _SESSION_PREFIXES = (
 )
 _PURE_FUNCTIONS = ("pg_size_pretty", "pg_size_bytes", "pg_typeof", "pg_input_is_valid")
 _CLOCK_WORD_CHECK = (
-    f"CASE WHEN regexp_matches({{0}}, '(?i){CLOCK_WORDS}') THEN {build_error(COMPUTED_WORD_MESSAGE)} "
-    "ELSE {0} END"
+    f"CASE WHEN regexp_matches({{0}}, '{POSSIBLE_CLOCK_WORD.pattern}') "
+    f"THEN {build_error(COMPUTED_WORD_MESSAGE)} ELSE {{0}} END"
 )
 
 
@@ -114,7 +119,7 @@ def build_fallback_cast(value: Expression, target: PgType, time_zone: str, date_
         return f"CAST({_build_output_text(arguments.add_value(value))} AS {get_cast_name(target)})"
 
     _check_result_type(target)
-    if accepts_clock_words(target):
+    if contains_time(target):
         value = Expression(format_sql(_CLOCK_WORD_CHECK, format_text(value)), TEXT)
     return _build_scalar_call(
         f"the cast to {target.sql_name}", build_expression, target, time_zone, date_style
@@ -166,7 +171,7 @@ def _build_aggregate_call(call: Call, clauses: AggregateClauses, name: str) -> E
 
 
 def _build_argument_list(call: Call, arguments: _Arguments) -> str:
-    items = [arguments.add_value(value) for value in call.arguments]
+    items = guard_document_argument(call, [arguments.add_value(value) for value in call.arguments])
     if call.is_variadic:
         items[-1] = f"VARIADIC {items[-1]}"
     return ", ".join(items)
