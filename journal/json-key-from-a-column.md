@@ -11,7 +11,6 @@
 functions are denied. The same reading found four constants that passed unchecked: `alias.path`, a field of a struct's alias, a name with two aliases, and an
 alias used twice. They are refused now.
 
-**Limits:** The guard does not know the columns in scope. If a column and the alias of a computed constant in the same select have one name, that name counts as
-the alias. The hint says to qualify the column. Changes of case and trims are allowed in a constant.
+**Later:** A column with the name of an alias was still refused. A [guard at run time](folded-json-path.md) has replaced this analysis for paths.
 
 **Test:** `test_json_key_that_is_no_constant_is_accepted`, and new cases of `test_deep_nesting_is_refused`

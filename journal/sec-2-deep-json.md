@@ -11,7 +11,7 @@ tree, since a macro would keep all JSON extraction on the gateway. `VARIANT` is 
 its shard's nodes were lost under it. Larger stacks were rejected: a query can build a string of gigabytes.
 
 **Cost and limits:** `json_contains` runs on the gateway, and its result is not shared. The list comes from that
-experiment and is no proof, and a view's own SQL is not checked. One retry is promised, so an unknown crash still ends
+experiment and is no proof. One retry is promised, so an unknown crash still ends
 two replicas.
 
 **Test:** tests/serving/test_nesting.py, `test_fragment_is_not_repeated_after_two_of_its_nodes_were_lost`
@@ -20,3 +20,4 @@ two replicas.
 path unescaped. The literals of subscripts and the names of fields are now counted too. A computed subscript is not refused, since the guard
 cannot tell JSON from a list. The same tester found that `t.doc.json_type()` ended its session: the guard took each qualifier for an argument.
 A receiver now counts once, and a schema not at all.
+Computed paths and subscripts have since got a [guard at run time](folded-json-path.md), and [views](deep-json-in-a-view.md) have guards too.

@@ -11,3 +11,6 @@ checked text, keep the deny list.
 **Cost and limits:** About 50 internal functions are denied, and a DuckDB upgrade needs a look at its new ones.
 
 **Test:** `test_layer_4_only_listed_tables_and_functions_are_readable`
+
+**Regression:** The list lacked `txid_current`, which the previous release answered. It shows only a counter, and is listed now.
+Test: `test_txid_current_is_callable_in_duckdbs_dialect`.

@@ -337,3 +337,8 @@ def test_aggregates_that_differ_in_the_sign_of_a_zero_stay_apart(connection):
     sql = """SELECT array_agg(order_id * float8 '0')::text, array_agg(order_id * -float8 '0')::text
         FROM freight WHERE order_id = 1"""
     assert connection.execute(sql).fetchone() == ("{0}", "{-0}")
+
+
+def test_txid_current_is_callable_in_duckdbs_dialect(duckdb_connection):
+    sql = "SELECT txid_current()"
+    assert fetch_value(duckdb_connection, sql) <= fetch_value(duckdb_connection, sql)

@@ -1,10 +1,11 @@
 """Input that would overflow DuckDB's stack is refused. The depths here are below those that end a process."""
 
+import duckdb
 import psycopg
 import pytest
 
+from crossfeed.model.json_depth import MAX_DEPTH
 from crossfeed.model.types import quote_identifier
-from crossfeed.serving.sql.nesting import MAX_DEPTH
 
 
 def build_array_sql(depth):
@@ -13,6 +14,7 @@ def build_array_sql(depth):
 
 DEEP_ARRAY = build_array_sql(f"{MAX_DEPTH + 1} + order_id")
 DEEP_PATH = f"'$' || repeat('[*]', {MAX_DEPTH + 1})"
+ESCAPED_PATH = '"$' + r"[\u002a]" * (MAX_DEPTH + 1) + '"'
 DEEP_KEY = 'a"' + ".*" * (MAX_DEPTH + 1) + '."a'
 DEEP_NAME = quote_identifier(DEEP_KEY)
 
@@ -28,25 +30,29 @@ DEEP_NAME = quote_identifier(DEEP_KEY)
         (f"from_json('1', {build_array_sql(MAX_DEPTH + 1)})", "0A000"),
         (f"""from_json('1', '{"[" * (MAX_DEPTH + 1)}"INT"{"]" * (MAX_DEPTH + 1)}')""", "54001"),
         (f"{DEEP_ARRAY} -> '${'[*]' * (MAX_DEPTH + 1)}'", "54001"),
-        (f"'$' || repeat('[*]', 2000) AS path, json_extract({DEEP_ARRAY}, path)", "0A000"),
+        (f"'$' || repeat('[*]', 2000) AS path, json_extract({DEEP_ARRAY}, path)", "54001"),
         (f"json_extract('1', '${'[*]' * (MAX_DEPTH + 1)}' || left(typeof(order_id), 0))", "54001"),
         (f"json_extract('1', concat('${'[*]' * (MAX_DEPTH + 1)}', tier || NULL))", "54001"),
-        pytest.param(
-            f"json_extract('1', {DEEP_PATH} || left(typeof(order_id), 0))",
-            "0A000",
-            marks=pytest.mark.xfail(
-                strict=True, reason="the guard does not know which columns DuckDB folds away"
-            ),
+        (f"json_extract('1', {DEEP_PATH} || left(typeof(order_id), 0))", "54001"),
+        (f"json_extract('1', [{DEEP_PATH}])", "54001"),
+        (f"json_extract(path := {DEEP_PATH}, json := '1')", "54001"),
+        ("json_extract(*COLUMNS(['tier', 'day']))", "0A000"),
+        (f"to_json(tier)[{DEEP_PATH}]", "54001"),
+        (f"to_json(tier) -> (SELECT {DEEP_PATH})", "54001"),
+        (
+            f"(SELECT max(to_json(tier) ->> path) FROM (SELECT tier, {DEEP_PATH} AS path FROM freight))",
+            "54001",
         ),
+        (f"json_extract('1', '{ESCAPED_PATH}' ->> '$')", "54001"),
         (f"to_json(tier)['{DEEP_KEY}']", "54001"),
         (f"(to_json(tier)).{DEEP_NAME}", "54001"),
         (f"(SELECT doc.{DEEP_NAME} FROM (SELECT '1'::JSON AS doc))", "54001"),
-        (f"to_json(tier) AS doc, doc.json_extract({DEEP_PATH})", "0A000"),
-        (f"{DEEP_PATH} AS path, (SELECT json_extract('1', path))", "0A000"),
-        (f"{DEEP_PATH} AS path, json_extract('1', alias.path)", "0A000"),
-        (f"{{'path': {DEEP_PATH}}} AS item, json_extract('1', item.path)", "0A000"),
-        (f"order_id AS path, {DEEP_PATH} AS path, json_extract('1', path)", "0A000"),
-        (f"'{'[*]' * MAX_DEPTH}' AS half, json_extract('1', '$' || half || half)", "0A000"),
+        (f"to_json(tier) AS doc, doc.json_extract({DEEP_PATH})", "54001"),
+        (f"{DEEP_PATH} AS path, (SELECT json_extract('1', path))", "54001"),
+        (f"{DEEP_PATH} AS path, json_extract('1', alias.path)", "54001"),
+        (f"{{'path': {DEEP_PATH}}} AS item, json_extract('1', item.path)", "42P01"),
+        (f"order_id AS path, {DEEP_PATH} AS path, json_extract('1', path)", "54001"),
+        (f"'{'[*]' * MAX_DEPTH}' AS half, json_extract('1', '$' || half || half)", "54001"),
         (f"{DEEP_ARRAY} AS document, document.json_contains('1')", "54001"),
         (f"({DEEP_ARRAY}).json_contains('1')", "54001"),
         (f"main.json_contains({DEEP_ARRAY}, '1')", "42501"),
@@ -89,14 +95,14 @@ def test_ordinary_json_is_accepted(duckdb_connection, condition):
         "SELECT doc->>unnest(['a']) FROM {events}",
         "SELECT doc->>e.name, chr(98) AS name FROM {events}",
         "SELECT doc->>name, lower('B') AS name FROM {events}",
-        pytest.param(
-            "SELECT doc->>name, chr(98) AS name FROM {events}",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=psycopg.errors.FeatureNotSupported,
-                reason="the guard knows no table's columns",
-            ),
-        ),
+        "SELECT doc->>name, chr(98) AS name FROM {events}",
+        "SELECT doc->>lower(name) FROM {events} GROUP BY doc->>lower(name)",
+        "SELECT (doc->>('$.l' || repeat('[*]', 1)))[2] FROM {events}",
+        "SELECT [['6', '7'][i] FOR i IN [2]][[1][1]]",
+        "SELECT struct_pack(a := '7')[lower('A')]",
+        "SELECT map(['7'], ['7'])[doc->'a'] FROM {events}",
+        "SELECT doc->>name FROM {events} UNION SELECT '8' ORDER BY doc->>name",
+        "(SELECT doc->>name FROM {events}, range(2) LIMIT 2) OFFSET 1",
         "SELECT value, chr(98) AS name FROM (SELECT doc->>name AS value FROM {events})",
         "SELECT '7' FROM {events} WHERE e.doc.json_type() = 'OBJECT' AND e.doc.json_array_length('l') = 2",
         "SELECT main.json_keys(json_object('7', 1))[abs(-1)]",
@@ -106,3 +112,16 @@ def test_ordinary_json_is_accepted(duckdb_connection, condition):
 def test_json_key_that_is_no_constant_is_accepted(duckdb_connection, sql):
     events = """(VALUES ('{"a": 7, "l": [6, 7]}'::JSON, 'a')) AS e(doc, name)"""
     assert duckdb_connection.execute(sql.format(events=events)).fetchone()[0] == "7"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT *, [7][i], unnest([[7]][i]), unnest([{'a': 7}][i]), [7][COLUMNS(*)], -i FROM (SELECT 1 AS i)",
+        "PIVOT (SELECT 1 AS i, 'a' AS key) ON key IN ('a') USING sum([7][i]), count(*)",
+    ],
+)
+def test_guard_of_a_path_keeps_the_names_of_columns(duckdb_connection, sql):
+    for query in (sql, f"FROM ({sql})"):
+        names = [column.name for column in duckdb_connection.execute(query).description]
+        assert names == duckdb.sql(query).columns

@@ -11,6 +11,7 @@ from pathlib import Path
 import duckdb
 
 from crossfeed.model.exact import register_exact_functions
+from crossfeed.model.json_depth import register_depth_checks
 
 _FAULTY_PASSES = frozenset(
     {
@@ -71,6 +72,7 @@ def open_database(
         for name in ("date_sub", "datesub"):
             connection.execute(f"CREATE MACRO {name}{_DATE_SUB_MACRO}")
     register_exact_functions(connection)
+    register_depth_checks(connection)
     return connection.execute("SET GLOBAL TimeZone = 'UTC'")
 
 

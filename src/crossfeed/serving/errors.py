@@ -13,6 +13,7 @@ import duckdb
 import pyarrow as pa
 
 from crossfeed.model.errors import CrossfeedError, TransientError
+from crossfeed.model.json_depth import DEPTH_MESSAGE
 
 _logger = logging.getLogger(__name__)
 
@@ -113,6 +114,7 @@ _STATES_BY_MESSAGE = {
     "Function with name": SqlState.UNDEFINED_FUNCTION,
     "No function matches": SqlState.UNDEFINED_FUNCTION,
     "More than one row returned": SqlState.CARDINALITY_VIOLATION,
+    DEPTH_MESSAGE: SqlState.STATEMENT_TOO_COMPLEX,
     "Max expression depth": SqlState.STATEMENT_TOO_COMPLEX,
     "the value is out of range": SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
 }

@@ -33,7 +33,7 @@ class QueryNormalizer:
     def fix_expressions(self, aggregate_names: Collection[str]) -> None:
         nodes = list(syntax.walk_tree(self._root))
         queries = list(filter(syntax.is_query, nodes))
-        self._fix_column_names(queries)
+        fix_column_names(queries, self._root)
         self._remove_schema_qualifiers(nodes)
         for node, key in itertools.product(reversed(nodes), ("where_clause", "condition")):
             if node.get(key):
@@ -47,7 +47,7 @@ class QueryNormalizer:
                 node["filter"] = syntax.build_conjunction(conditions)
         for query in queries:
             _share_grouped_subqueries(query)
-            _nest_repeated_modifiers(query)
+            nest_repeated_modifiers(query)
 
     def resolve_tables(self) -> dict[str, Node]:
         """Return the entry of each remaining CTE, by its new name."""
@@ -67,21 +67,6 @@ class QueryNormalizer:
                         f"give {VIEW_SCHEMA}.{path[1]} an alias, and use that for its columns",
                     )
                 del node["column_names"][0]
-
-    def _fix_column_names(self, queries: list[Node]) -> None:
-        """Make explicit what depends on the text of an expression, which may be rewritten."""
-        for query in queries:
-            order = syntax.find_modifier(query, "ORDER_MODIFIER")
-            if order and query["type"] == "SET_OPERATION_NODE":
-                for item, select in itertools.product(order["orders"], _list_operands(query)):
-                    outputs = [output | {"alias": ""} for output in select["select_list"]]
-                    if item["expression"] in outputs and _is_rewritable(item["expression"]):
-                        item["expression"] = syntax.parse_expression(
-                            str(outputs.index(item["expression"]) + 1)
-                        )
-            for output in query.get("select_list", ()) if query is not self._root else ():
-                if not output["alias"] and _is_rewritable(output):
-                    output["alias"] = syntax.format_expression(output)
 
     def _resolve_tables(self, node: Node, ctes: Mapping[str, Node]) -> None:
         """Qualify views, name each CTE uniquely, and inline the CTEs that are sources.
@@ -126,6 +111,20 @@ class QueryNormalizer:
             return
         table.update(alias=alias, schema_name="".join(path[:-1]), table_name=path[-1])
         table["qualified_name"]["path"] = path
+
+
+def fix_column_names(queries: list[Node], root: Node | None) -> None:
+    """Make explicit what depends on an expression's text, which may be rewritten. `root` gets no aliases."""
+    for query in queries:
+        order = syntax.find_modifier(query, "ORDER_MODIFIER")
+        if order and query["type"] == "SET_OPERATION_NODE":
+            for item, select in itertools.product(order["orders"], _list_operands(query)):
+                outputs = [output | {"alias": ""} for output in select["select_list"]]
+                if item["expression"] in outputs and _is_rewritable(item["expression"]):
+                    item["expression"] = syntax.parse_expression(str(outputs.index(item["expression"]) + 1))
+        for output in query.get("select_list", ()) if query is not root else ():
+            if not output["alias"] and _is_rewritable(output):
+                output["alias"] = syntax.format_expression(output)
 
 
 def list_clock_nodes(root: Node, view_columns: Mapping[str, Sequence[Column]]) -> list[Node]:
@@ -180,13 +179,13 @@ def _has_named_call(expression: Node) -> bool:
     )
 
 
-def _nest_repeated_modifiers(query: Node) -> None:
+def nest_repeated_modifiers(query: Node) -> None:
     """DuckDB would format `(... LIMIT 2) OFFSET 1` without the parentheses."""
     ranks = [_MODIFIER_TYPES.index(modifier["type"]) for modifier in query["modifiers"]]
     if start := next((index for index in range(1, len(ranks)) if ranks[index] <= ranks[index - 1]), 0):
         table = syntax.build_subquery_table(query | {"modifiers": query["modifiers"][:start]}, {})
         syntax.replace_node(query, syntax.build_select(table) | {"modifiers": query["modifiers"][start:]})
-        _nest_repeated_modifiers(query)
+        nest_repeated_modifiers(query)
 
 
 def _share_grouped_subqueries(query: Node) -> None:

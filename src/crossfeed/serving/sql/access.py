@@ -18,7 +18,7 @@ from crossfeed.serving.sql.allowed_functions import ALLOWED_FUNCTIONS
 from crossfeed.serving.sql.commands import build_read_only_error
 from crossfeed.serving.sql.functions import VALUE_KEYWORDS
 from crossfeed.serving.sql.lexer import fold_case
-from crossfeed.serving.sql.nesting import Aliases, add_aliases, check_nesting
+from crossfeed.serving.sql.nesting import Aliases, add_aliases, check_nesting, find_computed_path
 from crossfeed.serving.store.instance import STATUS_SCHEMA, SystemCatalog
 
 Node = dict[str, Any]
@@ -48,6 +48,7 @@ class QueryReferences:
     view_names: set[str] = field(default_factory=set)
     reads_status: bool = False
     reads_egress: bool = False
+    has_computed_path: bool = False
     is_deterministic: bool = True
     column_names: list[str | None] = field(default_factory=list)
 
@@ -107,7 +108,8 @@ class _Checker:
     def visit(self, node: Node, cte_names: frozenset[str], aliases: Aliases) -> None:
         node_type = node.get("type")
         if self._is_client_text:
-            check_nesting(node, aliases, self._catalog.functions)
+            check_nesting(node, aliases)
+            self.references.has_computed_path |= bool(find_computed_path(node))
         if "cte_map" in node:
             if node_type not in _READ_NODE_TYPES:
                 raise build_read_only_error(str(node_type).partition("_")[0])

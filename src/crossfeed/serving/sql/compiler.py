@@ -23,6 +23,7 @@ from crossfeed.serving.sql.commands import Query
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
 from crossfeed.serving.sql.emitter.translation import translate_query
 from crossfeed.serving.sql.lexer import fold_case, join_tokens
+from crossfeed.serving.sql.path_guards import guard_paths
 from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.front_end import FrontEnd
 from crossfeed.serving.sql.postgres.relations import MAX_TABLE_COLUMN_COUNT, Relation
@@ -127,6 +128,10 @@ class QueryCompiler:
             self._check_access(name)
         nulls = [duckdb_dialect.build_literal(None, pg_type) for pg_type in types]
         description_sql = duckdb_dialect.build_query_text(query.tokens, nulls) if nulls else None
+        if references.has_computed_path:
+            names_outputs = not references.column_names
+            sql = guard_paths(sql, names_outputs)
+            description_sql = description_sql and guard_paths(description_sql, names_outputs)
         return DuckDbQuery(sql, references, description_sql=description_sql)
 
     def close(self) -> None:

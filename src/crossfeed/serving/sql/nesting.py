@@ -1,28 +1,21 @@
 """Limits on the values over which DuckDB recurses without a check of its stack, which would end the process.
 
 These are the documents of `json_contains`, the structure of `from_json`, the wildcards of a JSON path, and
-JSON that is cast to VARIANT. A structure, and a path with wildcards, must be known when the query is bound,
-so they are checked in its tree.
+JSON that is cast to VARIANT. Structures and literal paths are checked here, in the query's tree.
+`path_guards` checks the other paths, and `json_depth` the documents.
 """
 
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
-import duckdb
-import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
-
-from crossfeed.serving.errors import SqlError, SqlState, encode_error
-from crossfeed.serving.sql.functions import FunctionClasses
+from crossfeed.model.json_depth import DEPTH_MESSAGE, MAX_DEPTH, measure_depth
+from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.lexer import fold_case
 
 Node = dict[str, Any]
 Aliases = Mapping[str, Sequence[Node]]
 
-MAX_DEPTH = 1000
-_DEPTH_FUNCTION = "crossfeed_check_depth"
 _STRUCTURE_FUNCTIONS = {"from_json", "from_json_strict", "json_transform", "json_transform_strict"}
 _PATH_FUNCTIONS = {
     *(
@@ -37,22 +30,6 @@ _PATH_FUNCTIONS = {
 }
 _TEXT_FUNCTIONS = {"concat", "list_value", "lower", "ltrim", "rtrim", "trim", "upper"}
 """These repeat no part of their arguments."""
-_JSON_STRING = re.compile(rb'"(?:[^"\\]++|\\.)*+"', re.DOTALL)
-_DEPTH_MESSAGE = f"a JSON value or path has more than {MAX_DEPTH} levels"
-
-
-def register_depth_function(instance: duckdb.DuckDBPyConnection) -> None:
-    """Define the function with which catalog.sql's `json_contains` checks its arguments."""
-
-    def check_documents(texts: pa.ChunkedArray) -> pa.ChunkedArray:
-        for text in texts.filter(pc.greater(pc.binary_length(texts), MAX_DEPTH)).to_pylist():
-            if _measure_depth(text) > MAX_DEPTH:
-                raise ValueError(encode_error(SqlState.STATEMENT_TOO_COMPLEX, _DEPTH_MESSAGE))
-        return texts
-
-    instance.create_function(  # type: ignore[call-overload]
-        _DEPTH_FUNCTION, check_documents, ["VARCHAR"], "VARCHAR", type="arrow"
-    )
 
 
 def add_aliases(aliases: Aliases, select_list: Sequence[Node]) -> Aliases:
@@ -64,27 +41,47 @@ def add_aliases(aliases: Aliases, select_list: Sequence[Node]) -> Aliases:
     return {**aliases, **added} if added else aliases
 
 
-def check_nesting(node: Node, aliases: Aliases, functions: FunctionClasses) -> None:
+def check_nesting(node: Node, aliases: Aliases) -> None:
     """Raise SqlError if `node` could recurse too deeply. `aliases` has the named select items in scope."""
     name = fold_case(node.get("function_name", ""))
-    arguments = [item["expression"] for item in node.get("arguments", ())]
     if node.get("class") == "TYPE":
         _refuse_variant(node["type_name"])
-    elif node.get("syntax_type") == "SINGLE_ARROW":
-        _check_path(node["expr"], aliases, functions)
-    elif node.get("type") in ("ARRAY_EXTRACT", "STRUCT_EXTRACT"):
-        # DuckDB puts the key of a JSON value into a path without escaping it.
-        _check_wildcards(map(_get_literal_text, _walk_expression(node["children"][1:], aliases, set())))
+    elif path := _find_path(node):
+        _check_wildcards([_get_literal_text(path)])
     elif node.get("class") == "COLUMN_REF":
         _check_wildcards(node["column_names"][1:])
-    elif name in _PATH_FUNCTIONS and len(arguments) + _has_receiver(node) > 1:
-        _check_path(arguments[-1], aliases, functions)
-    elif name in _STRUCTURE_FUNCTIONS and arguments:
-        structure = _join_constants(_walk_expression(arguments[-1], aliases, set()))
-        if _measure_depth(structure) > MAX_DEPTH:
-            raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, _DEPTH_MESSAGE)
+    elif name in _STRUCTURE_FUNCTIONS and (argument := _find_second_argument(node)):
+        structure = _join_constants(_walk_expression(argument, aliases, set()))
+        if measure_depth(structure) > MAX_DEPTH:
+            raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, DEPTH_MESSAGE)
         for type_name in re.findall(r'"(\w+)[][\d]*"(?!\s*:)', structure):
             _refuse_variant(type_name)
+
+
+def find_computed_path(node: Node) -> Node | None:
+    """Return the operand of `node` that needs a guard of `path_guards`."""
+    path = _find_path(node)
+    return path if path and path["class"] != "CONSTANT" else None
+
+
+def _find_path(node: Node) -> Node | None:
+    if node.get("syntax_type") == "SINGLE_ARROW":
+        return node["expr"]
+    if node.get("type") in ("ARRAY_EXTRACT", "STRUCT_EXTRACT"):
+        return node["children"][-1]  # DuckDB puts the key of a JSON value into a path without escaping it.
+    if fold_case(node.get("function_name", "")) in _PATH_FUNCTIONS:
+        return _find_second_argument(node)
+    return None
+
+
+def _find_second_argument(call: Node) -> Node | None:
+    """Return the path or the structure of `call`, whose first parameter is named `json`."""
+    arguments = call.get("arguments", ())
+    if any(item["expression"]["type"] == "OPERATOR_UNPACK" for item in arguments):
+        raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, f"UNPACK is not supported in {call['function_name']}")
+    if len(arguments) + _has_receiver(call) < 2:
+        return None
+    return next((item["expression"] for item in arguments[::-1] if fold_case(item["name"]) != "json"), None)
 
 
 def _has_receiver(call: Node) -> bool:
@@ -98,32 +95,9 @@ def _refuse_variant(type_name: str) -> None:
         raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, "the type VARIANT is not supported", "use JSON")
 
 
-def _check_path(path: Node, aliases: Aliases, functions: FunctionClasses) -> None:
-    constant_aliases: dict[str, bool] = {}
-
-    def is_constant(part: Any) -> bool:
-        """A name that may be either a column or the alias of a constant counts as the alias."""
-        if not isinstance(part, dict):
-            return not isinstance(part, list) or all(map(is_constant, part))
-        if part.get("class") == "COLUMN_REF":
-            if (name := _get_alias_name(part)) not in constant_aliases:
-                constant_aliases[name] = False  # Inside its own expression, the name is a column's.
-                constant_aliases[name] = any(map(is_constant, aliases.get(name, ())))
-            return constant_aliases[name]
-        name = fold_case(part.get("function_name", ""))
-        varies = name in functions.aggregates or name in functions.unnesting or name in functions.volatile
-        return (
-            not varies and part.get("class") not in ("SUBQUERY", "WINDOW") and is_constant([*part.values()])
-        )
-
-    nodes = _walk_expression(path, aliases, set())
-    # DuckDB folds `typeof(column)` and `column || NULL`, so the literals of any path may become a constant.
-    _check_wildcards([_join_constants(nodes)] if is_constant(path) else map(_get_literal_text, nodes))
-
-
 def _check_wildcards(texts: Iterable[str]) -> None:
     if sum(text.count("*") for text in texts) > MAX_DEPTH:
-        raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, _DEPTH_MESSAGE)
+        raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, DEPTH_MESSAGE)
 
 
 def _join_constants(nodes: Iterable[Node]) -> str:
@@ -138,8 +112,8 @@ def _join_constants(nodes: Iterable[Node]) -> str:
         ):
             raise SqlError(
                 SqlState.FEATURE_NOT_SUPPORTED,
-                f"a constant JSON path or structure cannot be computed with {name}",
-                "write it as a literal; if a column has the name of an alias, qualify it with its table",
+                f"a JSON structure cannot be computed with {name}",
+                "write it as a literal",
             )
         texts.append(_get_literal_text(node))
     return "".join(texts)
@@ -167,9 +141,3 @@ def _walk_expression(part: Any, aliases: Aliases, seen_names: set[str]) -> Itera
             part = list(part.values())
     for child in part if isinstance(part, list) else ():
         yield from _walk_expression(child, aliases, seen_names)
-
-
-def _measure_depth(text: str) -> int:
-    codes = np.frombuffer(_JSON_STRING.sub(b"", text.encode()), np.uint8)
-    brackets = codes[np.isin(codes, list(b"[]{}"))]
-    return int(np.where(np.isin(brackets, list(b"[{")), 1, -1).cumsum().max(initial=0))

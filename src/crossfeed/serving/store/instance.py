@@ -26,7 +26,6 @@ from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.sql.functions import FunctionClasses, read_function_classes
-from crossfeed.serving.sql.nesting import register_depth_function
 
 CATALOG_SCHEMA = "postgres_catalog"
 STATUS_SCHEMA = "crossfeed"
@@ -107,7 +106,6 @@ def _create_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.Duc
         **({"threads": config.threads} if config.threads else {}),
     )
     register_quotient_function(instance)
-    register_depth_function(instance)
     if not config.threads:  # DuckDB's default follows a cgroup's limit, but not the CPU affinity.
         instance.execute(f"SET threads = least(current_setting('threads'), {count_cores()})")
     return instance

@@ -1,0 +1,12 @@
+# One deep JSON value of a source could end a worker
+
+**Found by:** a developer, from a lead of SEC-2. 31 JSON expressions were run on 300,000 levels, each in a process of its own. `json_contains` and the cast to
+`VARIANT` ended theirs. `json_set`, `json_insert`, `json_replace` and `json_remove` with paths of that depth did not, which settles another lead.
+
+**Cause:** Only the gateway's database had the guard of `json_contains`.
+
+**Fix:** Every database has that macro, so plans are unchanged. A document of over 1,000 levels is an error in its cell.
+
+**Cost:** A call of Python for each vector of `json_contains`, not measured. A document that is deeper than 1,000 levels but fitted the stack is an error now.
+
+**Test:** tests/engine/test_deep_json.py
