@@ -14,5 +14,6 @@ after an upgrade. So were `struct_concat`, `contains` of a map, `struct_keys`, `
 
 **Test:** `test_plain_text_beside_a_nested_source_type_is_compared`, `test_nested_value_keeps_its_source_type`.
 
-**Open:** A function with no rule, such as `map_from_entries`, still makes every member unknown. No rule for it was tried.
-`test_plain_value_of_a_map_from_entries_is_compared` is expected to fail.
+**Later:** `map_from_entries` had the same fault, and a search of DuckDB's functions that return nested values added `struct_values`. Both have a
+rule now (`test_plain_value_of_a_map_from_entries_is_compared`). After a function with none, such as `list_mode` or `remap_struct`, every member is
+unknown, as the manual says.

@@ -2,7 +2,7 @@
 
 From the independent testers and the developers. Each is a suspicion from reading the code or a single observation, and has no test.
 
-- **Views.** `list_transform([1, 2], lambda x: numeric_column)` is refused. A split backfill step under a partition, or with lookups that expire.
+- **Views.** A split backfill step under a partition, or with lookups that expire.
   With 13 ranges on saturated cores, workers were reported silent and the lag reached 123 s.
 - **Queries.** A large series under `LIMIT` is sorted first.
   The type `clock_text` shows in `pg_type`. A query that loses two nodes of a shard fails, also in a rolling restart.

@@ -66,3 +66,10 @@ def test_list_with_a_literal_that_is_no_label_is_text(database):
     for value in ["list || ['unknown']", "coalesce(list, ['unknown'])", "array_append(list, 'unknown')"]:
         plan = plan_query(database, f"SELECT max(x) FROM pairs, unnest({value}) t(x)")
         assert compute_rows(plan, source_rows) == [("unknown",)], value
+
+
+def test_lambda_may_return_a_plain_numeric_column(database):
+    load_pairs(database, "numeric", ["1.5"])
+    source_rows = read_table(database.source, database.describe("pairs")).to_pylist()
+    plan = plan_query(database, "SELECT list_transform([1], lambda e: a) AS x FROM pairs")
+    assert set(compute_rows(plan, source_rows)) - {("[NULL]",)} == {("[1.500000000000000000]",)}

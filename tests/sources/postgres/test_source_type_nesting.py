@@ -11,12 +11,14 @@ from tests.sources.postgres.test_source_types import load_pairs
 
 # Each of these is `a`.
 EXPRESSIONS = [
-    "list_zip([id], [a])[1][2]",
+    *("list_zip([id], [a])[1][2]", "struct_values({y: 'y', x: a})[2]"),
     *("struct_insert({y: id}, x := a).x", "struct_update({X: id, y: id}, x := a).x"),
     *("struct_concat({y: id}, {X: a}).x", "struct_extract_at(struct_concat({y: id, z: 'z'}, {x: a}), 3)"),
     *("{X: a, y: 'y'}.x", "{x: a}['x']", "row(id, a)[2]", "struct_extract(struct_pack(a), 'a')"),
     *("{s: {l: [a]}}.s.l[1]", "[{x: b}, {x: a}][2].x", "struct_insert({y: b}, x := a).x"),
     *("(MAP {1: a})[1]", "map_values(MAP {'k': a})[1]", "map_entries(MAP {'k': a})[1].value"),
+    *("map_from_entries([{value: 'k', key: a}])['k']", "map_from_entries([(1, a), (2, b)])[1]"),
+    *("map_from_entries(list_zip(['k'], [a]))['k']", "map_from_entries(map_entries(MAP {'k': a}))['k']"),
     *("[[b], [a]][2][1]", "(ARRAY[ARRAY[a]])[1][1]", "flatten([[a], list])[1]", "list_resize([a], 2)[1]"),
     *("list_reduce([b, a], lambda l, r: r)", "list_transform([1], lambda e: [a])[1][1]", "list_pack(a)[1]"),
     *("[s.x FOR s IN [{x: a}] IF id > 0][1]", "list_transform([a], lambda e: {x: e})[1].x"),
@@ -85,6 +87,7 @@ def test_plain_text_beside_a_nested_source_type_is_compared(database, column_typ
         "struct_insert({Y: a::TEXT}, x := b).y > 'paid'": ordering,
         "struct_update({x: id, y: a::TEXT}, x := b).y > 'paid'": ordering,
         "struct_concat({'y, z': a::TEXT}, {x: b})['y, z'] > 'paid'": ordering,
+        "struct_values({x: b, y: a::TEXT})[2] > 'paid'": ordering,
         "list_aggregate([a], 'listagg') > 'paid'": ordering,
         "contains(MAP {coalesce(a::TEXT, ''): b}, 'paid')": "coalesce(a::TEXT, '') = 'paid'",
         "struct_keys({x: a})[1] > 'X'": "true",
@@ -104,7 +107,6 @@ def test_search_of_citext_keys_and_comparison_of_concatenated_rows_are_refused(d
             plan_query(database, f"SELECT {condition} FROM pairs")
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigError, reason="map_from_entries has no source type rule")
 def test_plain_value_of_a_map_from_entries_is_compared(database):
     load_comparer(database, "stage")(
         "SELECT id, map_from_entries([{k: a, v: 'y'}])[a] > 'x' FROM pairs WHERE a IS NOT NULL",

@@ -29,7 +29,7 @@ _COMBINATIONS = {*_CHOICES, "ARRAY_CONSTRUCTOR", "value", "pack", "resize", "map
 _SELECTIONS = {
     *(list_functions.EXTRACTIONS | list_functions.SELECTIONS),
     *(list_functions.ORDERINGS | list_functions.DEDUPLICATIONS),
-    *("flatten", "repeat", "map_entries"),
+    *("flatten", "repeat", "map_entries", "struct_values"),
 }
 _CONVERSION_PATTERN = re.compile(
     r"OPERATOR_CAST|to_string|string_agg|listagg|group_concat|struct_keys|concat_ws|format|printf|typeof|json|->"
@@ -128,6 +128,8 @@ def infer_source_type(builder: TermBuilder, node: Node, operands: Sequence[Term]
         return find_member_type(types[0], _MAP_MEMBERS[name])
     if name == "map":
         return _build_fields_type(dict(zip(("key", "value"), types, strict=False)))
+    if name == "map_from_entries" and len(entry := _get_fields(types[0])) == 2:
+        return _build_fields_type(dict(zip(("key", "value"), entry.values(), strict=True)))
     if name in ("||", "concat") and not any(sql_type.endswith("]") for sql_type in sql_types):
         return None
     if name in _COMBINATIONS:

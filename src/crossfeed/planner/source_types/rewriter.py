@@ -152,6 +152,7 @@ class ExpressionRewriter:
                 values[name] = replace(Scalar.from_variable(element), source_type=term.source_type)
         scope = Scope(tuple(ScopeColumn((), *item) for item in values.items()), builder.scope)
         body = strip_padding(builder, self.rewrite_expression(node["expr"], scope))
+        self.has_source_types |= body.source_type is not None
         [body] = numerics.convert_numerics(builder, [body], numerics.TO_DECIMAL)
         term = Term(node | {"expr": body.node}, reads_json=body.reads_json)
         if body.source_type and (
