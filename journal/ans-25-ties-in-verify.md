@@ -29,9 +29,24 @@ and a hidden hash column through every subquery, union and full join, which is e
 
 Cost: `verify` also reads the stored rankings, and joins twice if such a view differs.
 
-Open: the hashes still differ if the winner itself has an error in an unneeded column, and a union or a correlated aggregate has
-stored that as NULL where DuckDB computes a value. Nor can `verify` tell a loser with an error from a winner that is equal but for
-a true NULL there, which 2 of 209 random rankings showed. Both have expected-failure tests. By reasoning alone, a winner's failure that
-an outer query's `coalesce` reads is a third case.
+## Rows that an error makes unidentifiable
+
+Found by the developer of the engine, with random rankings. `verify` still rejected a right view in three cases:
+
+1. A loser with an error equals a winner that has a true NULL there, so DuckDB had two winners.
+2. The winner has an error in an unneeded column, and a union or a correlated aggregate has stored NULL where DuckDB computes a value.
+3. An outer query's `coalesce` reads the winner's failure.
+
+Fix (`verification/tied_rows.py`): a function counts how often DuckDB computes each stored hash. If each occurs as often as it is stored,
+or if no row has an error, a difference is proven. Otherwise a third comparison prefers only as many copies as are stored, which
+settles the first case. If rows still differ, `verify` exits with 1 and names the cause. Of 288 random right views with ties, most with
+errors, 281 passed, 7 ended so, and none was called wrong.
+
+Rejected: trying the hash with each column as NULL, which covers only one error in a row, and not the third case.
+
+Cost: a wrong view that has both errors and unidentified winners also ends with 1, so it needs `--repair --force`. The stored hashes are
+in memory during the second comparison.
+
+Open: in cases 2 and 3 `verify` cannot finish, which has an expected-failure test.
 
 Test: `tests/engine/test_ties.py`.

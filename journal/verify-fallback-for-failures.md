@@ -10,7 +10,12 @@ Found by the developer of the engine, from a lead about scalar subqueries. If Du
 | An unneeded scalar subquery with several rows | Not finished | The fallback now turns off `scalar_subquery_error_on_multiple_rows` |
 | `t.text = t.number`, or `<>` | Not finished | Every comparison of two columns counted as a join key. Now only an equality that may span two tables does |
 
-Open: such an equality with an implicit cast that fails on an excluded row still ends `verify` with exit code 1. In a `TRY`
-it would be no hash join, and take quadratic time. An explicit cast avoids it.
+Three more cases ended with exit code 1:
 
-Tests: `tests/cluster/test_join_check.py`, where the open case is expected to fail.
+| SQL | Cause and fix |
+|---|---|
+| `a.text = b.number` | In a `TRY` it would be no hash join, and take quadratic time. The planner's form of the SQL now has the cast, and a later fallback runs that form |
+| `time_bucket` with the width 0 on an excluded row | `TRY` does not catch that. The fallback makes such a width NULL, as it does an unknown time zone |
+| Any other failure that `TRY` does not catch, in a column that only the tie breaker reads | A regression from the fix of ANS-25. The last fallback omits the tie breaker, as the last release did. If ties then matter, `verify` exits with 1 |
+
+Tests: `tests/cluster/test_join_check.py`.

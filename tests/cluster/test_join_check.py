@@ -158,14 +158,27 @@ def test_failure_on_an_excluded_row_beside_a_nonscalar_alias(tmp_path, template,
     [
         "replace(o.id::VARCHAR, '2', 'x') = o.id",
         "replace(id::VARCHAR, '2', 'x') <> o.id + 1",
-        pytest.param(
-            "replace(id::VARCHAR, '2', 'x') = o.id",
-            marks=pytest.mark.xfail(strict=True, reason="an equality that may be a join key gets no TRY"),
-        ),
+        "replace(id::VARCHAR, '2', 'x') = o.id",
     ],
 )
 def test_implicit_cast_between_columns_may_fail_on_an_excluded_row(tmp_path, condition):
     assert count_differences(tmp_path, {"actual": f"SELECT id {JOINED_ROWS} WHERE {condition}"}, [(1,)]) == {}
+
+
+@pytest.mark.parametrize(
+    "clauses",
+    [
+        "JOIN erp.Orders u ON u.id = o.id AND u.id = o.text",
+        "JOIN erp.orders p ON o.text = p.id JOIN erp.Orders u ON u.id = o.id",
+        "JOIN (SELECT id, id AS text FROM erp.Orders) u USING (id, text)",
+        "WHERE EXISTS (FROM erp.Orders u WHERE u.id = o.id AND o.text = u.id)",
+    ],
+)
+def test_implicit_cast_in_a_join_key_may_fail_on_an_excluded_row(tmp_path, clauses):
+    rows = "SELECT id, replace(id::VARCHAR, '2', 'x') AS text FROM erp.orders"
+    view_sql = {"actual": f"SELECT o.id FROM ({rows}) o {clauses}"}
+    assert count_differences(tmp_path, view_sql, [(1,)]) == {}
+    assert len(count_differences(tmp_path, view_sql, [(2,)])) == 2
 
 
 @pytest.mark.parametrize(
@@ -198,8 +211,24 @@ def test_unneeded_time_zone_may_be_unknown(tmp_path, sql):
     assert count_differences(tmp_path, {"actual": sql}, [(3,)]) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="TRY does not catch this failure")
-def test_unneeded_time_bucket_may_have_no_width(tmp_path):
-    rows = "SELECT name, time_bucket(to_days(id::INT - 1), DATE '2026-01-01') AS unused FROM erp.orders"
+BUCKET = "time_bucket(to_days(2 - id::INT), DATE '2026-01-01')"
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "time_bucket(to_days(id::INT - 1), DATE '2026-01-01')",
+        "time_bucket(INTERVAL 1 DAY, TIMESTAMPTZ 'epoch', name)",
+        "name LIKE 'a' ESCAPE repeat('!', id)",
+    ],
+)
+def test_unneeded_column_of_a_ranking_may_fail_despite_try(tmp_path, value):
+    rows = f"SELECT name, {value} AS unused FROM erp.orders"
     view_sql = {"actual": f"SELECT name FROM ({rows}) ORDER BY name LIMIT 1"}
     assert count_differences(tmp_path, view_sql, [("a",)]) == {}
+
+
+def test_time_bucket_of_an_excluded_row_may_have_no_width(tmp_path):
+    view_sql = {"actual": f"SELECT id {JOINED_ROWS} WHERE {BUCKET} > time_bucket('1 day', DATE 'epoch')"}
+    assert count_differences(tmp_path, view_sql, [(1,)]) == {}
+    assert len(count_differences(tmp_path, view_sql, [(2,)])) == 2

@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from crossfeed.model.changes import Changes
+from crossfeed.model.errors import DataError
 from tests.engine.literal_tables import LiteralTables, count_view_rows
 from tests.engine.local_cluster import LocalCluster
 from tests.engine.reference import assert_verification_passes
@@ -73,6 +74,7 @@ VIEWS_WITH_ERRORS = {
     "losers": f"SELECT id, v FROM db.t {FIRST}",
     "winners": f"SELECT id, {GUARDED} FROM db.t WHERE id >= 6 {FIRST}",
     "numbers": f"SELECT id, {GUARDED}, row_number() OVER (PARTITION BY k) AS n FROM db.t QUALIFY n <= 5",
+    "alias": "SELECT v, row_number() OVER (PARTITION BY k) AS n, n + 1 AS m FROM db.t QUALIFY n <= 2",
     "offset": f"SELECT id, {GUARDED} FROM db.t ORDER BY rank LIMIT 4 OFFSET 2",
     "distinct-on": "SELECT DISTINCT ON (k) id, coalesce(v, 0) AS v FROM db.t",
     "union": f"""SELECT id, v FROM (
@@ -114,15 +116,46 @@ def test_verification_rejects_a_stored_choice_that_violates_the_order(tmp_path):
         verify_view()
 
 
-@pytest.mark.xfail(strict=True, reason="the union stores NULL for the error, and verify computes 0")
+ERROR_BRANCH = "SELECT id, k, rank, coalesce(v, 0) AS v FROM db.t WHERE id >= 6"
+ERROR_UNION = f"SELECT id, {GUARDED} FROM ({ERROR_BRANCH} UNION ALL {ERROR_BRANCH}) {FIRST}"
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="the union stores NULL where verify computes 0")
 def test_verification_accepts_a_winner_with_an_error_that_a_union_has_stored(tmp_path):
-    branch = "SELECT id, k, rank, coalesce(v, 0) AS v FROM db.t WHERE id >= 6"
-    sql = f"SELECT id, {GUARDED} FROM ({branch} UNION ALL {branch}) {FIRST}"
-    _, verify_view = load_view_with_errors(sql, 1, tmp_path)
+    _, verify_view = load_view_with_errors(ERROR_UNION, 1, tmp_path)
     verify_view()
 
 
-@pytest.mark.xfail(strict=True, reason="verify reads the loser's error as NULL, and finds two winners")
+def test_winner_that_an_error_cell_makes_unidentifiable_is_not_a_difference(tmp_path):
+    _, verify_view = load_view_with_errors(ERROR_UNION, 1, tmp_path)
+    with pytest.raises(DataError, match="which tied rows"):
+        verify_view()
+
+
+def test_winner_that_a_failure_makes_unidentifiable_is_not_a_difference(tmp_path):
+    tables = LiteralTables(t=(COLUMNS, 30, ROWS))
+    sql = f"""SELECT id FROM (
+        SELECT id, k, rank, coalesce(bad, 0) AS unused FROM (SELECT *, (id + 200)::TINYINT AS bad FROM db.t)
+    ) {FIRST}"""
+    with pytest.raises(DataError, match="which tied rows"):
+        verify_literal_view(tables, tables.load_view(sql), sql, tmp_path)
+
+
+def test_unidentifiable_winner_without_errors_is_a_difference(tmp_path):
+    tables, sql = LiteralTables(t=(COLUMNS, 30, ROWS)), VIEWS["distinct-on"]
+    cluster = tables.load_view(sql)
+    tables.database.execute("UPDATE db.t SET v = v + 100")
+    with pytest.raises(AssertionError, match="in the view but not in the join', row_count=3"):
+        verify_literal_view(tables, cluster, sql, tmp_path)
+
+
+def verify_literal_view(tables, cluster, sql, directory):
+    describe_table = create_describer(tables.descriptions)
+    assert_verification_passes(
+        cluster, {"report": sql}, describe_table, lambda mirror, _: tables.read_rows(mirror), directory
+    )
+
+
 def test_verification_tells_a_loser_with_an_error_from_an_equal_winner_with_null(tmp_path):
     rows = "SELECT id, v FROM db.t UNION ALL SELECT id, NULL FROM db.t"
     _, verify_view = load_view_with_errors(f"FROM ({rows}) ORDER BY id < 0 LIMIT 20", 1, tmp_path)

@@ -18,6 +18,7 @@ from crossfeed.planner.syntax import Node, iterate_children, iterate_nodes
 
 _OPERATION_CLASSES = ("FUNCTION", "CAST", "OPERATOR", "BETWEEN", "COMPARISON")
 _ZONE_FUNCTION = "try_time_zone"
+_WIDTH_FUNCTION = "try_bucket_width"
 
 
 def suppress_cast_errors(query: Node) -> None:
@@ -35,8 +36,8 @@ def suppress_errors(query: Node) -> None:
             _guard_node(node)
 
 
-def register_time_zone_function(database: duckdb.DuckDBPyConnection) -> None:
-    """Define the function that `suppress_time_zone_errors` calls."""
+def register_guard_functions(database: duckdb.DuckDBPyConnection) -> None:
+    """Define the functions that `suppress_uncaught_errors` calls."""
     open_connection = functools.cache(open_private_database)
 
     @functools.lru_cache(maxsize=4096)
@@ -55,18 +56,21 @@ def register_time_zone_function(database: duckdb.DuckDBPyConnection) -> None:
         database.sqltype("BOOLEAN"),
     )
     database.execute(f"CREATE MACRO {_ZONE_FUNCTION}(name) AS CASE WHEN is_time_zone(name) THEN name END")
+    database.execute(
+        f"CREATE MACRO {_WIDTH_FUNCTION}(width) AS "
+        "CASE WHEN epoch(width::INTERVAL) > 0 THEN width::INTERVAL END"
+    )
 
 
-def suppress_time_zone_errors(query: Node) -> None:
-    """Make an unknown time zone NULL, because `TRY` does not catch that failure."""
+def suppress_uncaught_errors(query: Node) -> None:
+    """Make an unknown time zone and a nonpositive bucket width NULL, because `TRY` catches neither."""
     with closing(Sandbox()) as sandbox:
-        template = sandbox.parse_query(f"SELECT {_ZONE_FUNCTION}()")["select_list"][0]
-    for call in [
-        node for node in iterate_nodes(query) if node.get("function_name", "").lower() == "timezone"
-    ]:
-        if len(arguments := call["arguments"]) == 2:
-            zone = template | {"arguments": arguments[:1]}
-            call["arguments"] = [arguments[0] | {"expression": zone}, arguments[1]]
+        zone, width = sandbox.parse_query(f"SELECT {_ZONE_FUNCTION}(), {_WIDTH_FUNCTION}()")["select_list"]
+    guards = {"timezone": zone, "time_bucket": width}
+    for call in [node for node in iterate_nodes(query) if node.get("function_name", "").lower() in guards]:
+        if len(arguments := call["arguments"]) > 1:
+            guard = guards[call["function_name"].lower()] | {"arguments": arguments[:1]}
+            call["arguments"] = [arguments[0] | {"expression": guard}, *arguments[1:]]
 
 
 def _guard_outputs(query: Node) -> None:

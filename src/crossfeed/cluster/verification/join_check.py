@@ -6,6 +6,7 @@ Those have no mirror, and are NULL. DuckDB lacks types such as `citext`, so SQL 
 with the planner's rewrite of its expressions. So is SQL whose result in DuckDB depends on the order of rows.
 """
 
+import functools
 import itertools
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing
@@ -14,21 +15,23 @@ import duckdb
 
 from crossfeed.cluster.verification.database import CATALOG_NAME, define_columns, insert_rows
 from crossfeed.cluster.verification.error_suppression import (
-    register_time_zone_function,
+    register_guard_functions,
     suppress_cast_errors,
     suppress_errors,
-    suppress_time_zone_errors,
+    suppress_uncaught_errors,
 )
 from crossfeed.cluster.verification.planned_columns import restore_planned_columns
 from crossfeed.cluster.verification.report import EXAMPLE_COUNT, Difference, format_value_sql
+from crossfeed.cluster.verification.tied_rows import StoredHashes, remove_tie_breakers
 from crossfeed.cluster.verification.version_copy import VersionCopy
 from crossfeed.engine.accumulators import sum_exactly
+from crossfeed.model.cell_errors import get_value_column_name, is_error_column
+from crossfeed.model.errors import DataError
 from crossfeed.model.plan import Plan
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, TableDescription
 from crossfeed.model.types import get_carried_type, quote_identifier
 from crossfeed.planner.binder import Binder, DescribeTable
 from crossfeed.planner.clauses.grouping import EXACT_SUM_FUNCTIONS
-from crossfeed.planner.clauses.ties import TIE_BREAKER_FIELD
 from crossfeed.planner.references import parse_views
 from crossfeed.planner.sandbox import Sandbox, get_catalog_name
 from crossfeed.planner.syntax import Node, get_name_path, iterate_nodes
@@ -37,14 +40,20 @@ from crossfeed.storage.records import ViewDefinition
 # A schema of their own keeps these tables' names apart from those of the configured views.
 _SCHEMA = f'"{CATALOG_NAME}"."stored rows"'
 _DESCRIPTIONS = {"< 0": "in the join but not in the view", "> 0": "in the view but not in the join"}
-_KEPT_HASHES = f"{_SCHEMA}.kept_hashes"
+_EXPRESSION_ERRORS = (
+    duckdb.DataError,
+    duckdb.InvalidInputException,
+    duckdb.NotImplementedException,
+    duckdb.SyntaxException,
+)
 
 _Rewrite = Callable[[Node], None]
 _SUPPRESSIONS: list[list[_Rewrite]] = [
     [],
     [suppress_cast_errors],
     [suppress_errors],
-    [suppress_errors, suppress_time_zone_errors],
+    [suppress_errors, suppress_uncaught_errors],
+    [suppress_errors, suppress_uncaught_errors, remove_tie_breakers],
 ]
 
 
@@ -67,7 +76,7 @@ def compare_with_join(
         database.create_function(
             name, sum_exactly, [database.sqltype(f"{sql_type}[]")], database.sqltype("VARCHAR")
         )
-    register_time_zone_function(database)
+    register_guard_functions(database)
     # A table for the join's rows drops any collation, under which different strings would be equal.
     for name in ("actual", "expected"):
         database.execute(f"CREATE TABLE {_SCHEMA}.{name} ({', '.join(define_columns(plan.columns))})")
@@ -75,24 +84,48 @@ def compare_with_join(
     outputs = ", ".join(f"#{number}::{get_carried_type(c.type)}" for number, c in enumerate(plan.columns, 1))
     insert_sql = f"INSERT INTO {_SCHEMA}.expected SELECT {outputs} FROM {quote_identifier(definition.name)}"
 
-    def compare_rows(*rewrites: _Rewrite) -> tuple[Difference, ...]:
+    def compare_rows(*rewrites: _Rewrite) -> tuple[tuple[Difference, ...], bool]:
+        """Return the differences, and whether an expression has failed."""
         database.execute(f"TRUNCATE {_SCHEMA}.expected")
         for suppressions in _SUPPRESSIONS:
             try:
                 database.execute(f"SET scalar_subquery_error_on_multiple_rows = {not suppressions}")
-                _create_views(database, definition, view_sql, describe_table, [*rewrites, *suppressions])
+                _create_views(database, definition, view_sql, describe_table, [*suppressions, *rewrites])
                 database.execute(insert_sql)
                 break
-            except (duckdb.DataError, duckdb.InvalidInputException, duckdb.NotImplementedException):
+            except _EXPRESSION_ERRORS:
                 if suppressions == _SUPPRESSIONS[-1]:
                     raise
-        return _find_differences(database, plan)
+        return _find_differences(database, plan), bool(suppressions)
 
-    differences = compare_rows()
-    if differences and plan.tied_rankings:
-        _store_kept_hashes(database, plan, version)
-        return compare_rows(_prefer_kept_hashes)
-    return differences
+    differences, _ = compare_rows()
+    if not (differences and plan.tied_rankings):
+        return differences
+    hashes = StoredHashes(database, plan, version)
+    differences, has_failures = compare_rows(
+        functools.partial(hashes.prefer_stored_rows, limits_copies=False)
+    )
+    if not differences or hashes.are_all_identified or not (has_failures or _has_error_cells(database, plan)):
+        return differences
+    if not compare_rows(functools.partial(hashes.prefer_stored_rows, limits_copies=True))[0]:
+        return ()
+    raise DataError(
+        f"view {definition.name!r} cannot be compared with its mirrors, because error cells or failed "
+        "expressions make it ambiguous which tied rows its ranking has chosen",
+        "End the ranking's ORDER BY with a key, or rebuild the view with `verify --repair --force`.",
+    )
+
+
+def _has_error_cells(database: duckdb.DuckDBPyConnection, plan: Plan) -> bool:
+    return any(
+        database.sql(
+            f"SELECT 1 FROM {_SCHEMA}.mirror_{mirror.name} WHERE c{index} NOTNULL LIMIT 1"
+        ).fetchall()
+        for mirror in plan.mirrors
+        for index, column in enumerate(mirror.table.columns)
+        if is_error_column(column.name)
+        and get_value_column_name(column.name) not in mirror.table.null_on_error
+    )
 
 
 def _find_differences(database: duckdb.DuckDBPyConnection, plan: Plan) -> tuple[Difference, ...]:
@@ -105,28 +138,6 @@ def _find_differences(database: duckdb.DuckDBPyConnection, plan: Plan) -> tuple[
         """
     )
     return tuple(filter(None, (_describe_rows(database, plan, sign) for sign in _DESCRIPTIONS)))
-
-
-def _store_kept_hashes(database: duckdb.DuckDBPyConnection, plan: Plan, version: VersionCopy) -> None:
-    database.execute(f"CREATE TABLE {_KEPT_HASHES} (hash UBIGINT)")
-    for ranking in plan.tied_rankings:
-        index = [column.name for column in ranking.columns].index(ranking.order[-1][0])
-        tables = (rows.select([index]).drop_null() for rows in version.read_relation_rows(ranking.name))
-        insert_rows(database, _KEPT_HASHES, tables)
-
-
-def _prefer_kept_hashes(query: Node) -> None:
-    """Among the rows that tie in the view's own order, rank those first that the engine has kept.
-
-    The engine ranks a row with an error cell last, which DuckDB cannot tell from a row with a NULL. SQL
-    allows any order of tied rows, so not even wrong stored hashes can make a wrong view pass.
-    """
-    with closing(Sandbox()) as sandbox:
-        template = sandbox.parse_query(f"SELECT 0 IN (FROM {_KEPT_HASHES})")["select_list"][0]
-    for window in [node for node in iterate_nodes(query) if node.pop(TIE_BREAKER_FIELD, False)]:
-        *orders, last = window["orders"]
-        is_kept = last | {"type": "DESCENDING", "expression": template | {"child": last["expression"]}}
-        window["orders"] = [*orders, is_kept, last]
 
 
 def _create_views(
@@ -143,6 +154,7 @@ def _create_views(
         binder = Binder(queries, describe_table, sandbox, definition.plan.mirrors)
         rewritten = {definition.name: binder.bind_view(definition.name).syntax}
         is_rewritten = binder.rewriter.has_source_types or binder.rewriter.has_order_dependence
+        is_rewritten |= suppress_uncaught_errors in rewrites  # The casts of text keys are explicit there.
         for view_name, query in (rewritten if is_rewritten else queries).items():
             for node in iterate_nodes(query):
                 if node["type"] != "BASE_TABLE" or len(path := get_name_path(node)) == 1:

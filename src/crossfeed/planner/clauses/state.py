@@ -102,6 +102,9 @@ class QueryState:
                 bind_expression(node[side], self.scope, self.sandbox) for side in ("left", "right")
             )
             keys = build_keys(left, right, self.sandbox)
+            for side, operand, key in zip(("left", "right"), (left, right), keys or (), strict=False):
+                if operand.type == "VARCHAR" != key.type:  # `verify` can suppress only an explicit cast.
+                    syntax[side] = self.build_syntax(f"CAST($1 AS {key.type})", syntax[side])
         return Predicate(condition, frozenset(self.block.scans), keys), syntax
 
     def bind_equality(self, left: Bound, right: Bound) -> tuple[Predicate, Node]:
