@@ -217,3 +217,28 @@ def test_worker_that_was_demoted_last_is_chosen_last():
         assert cluster.membership.get_placement(2) == [workers, workers]
 
     asyncio.run(demote_both_workers())
+
+
+def test_standby_is_healthy_only_if_loaded_and_neither_demoted_nor_quarantined():
+    async def add_standby():
+        cluster = Cluster(range_count=1)
+        await cluster.add_worker()
+        [runner] = await cluster.wait_for_runners(1, {1: 1})
+        cluster.replicas.needs_one_range = True
+        cluster.membership.demote_worker(runner.worker.address)
+        cluster.may_load.clear()
+        await cluster.add_worker()
+        assert await cluster.wait_for_runners(1, {1: 2}) == [runner]
+        assert not cluster.replicas.has_healthy_standby(0)
+        cluster.may_load.set()
+        async with asyncio.timeout(60):
+            while not cluster.replicas.has_healthy_standby(0):
+                await asyncio.sleep(0.01)
+        [standby] = cluster.replicas.find_runners(HEAD)
+        assert standby is not runner
+        for exclude_worker in (Membership.quarantine_worker, Membership.demote_worker):
+            exclude_worker(cluster.membership, standby.worker.address)
+            assert not cluster.replicas.has_healthy_standby(0)
+            cluster.membership.end_other_quarantines(runner.worker)
+
+    asyncio.run(add_standby())

@@ -1,4 +1,5 @@
 import asyncio
+import functools
 from types import SimpleNamespace
 
 import pytest
@@ -10,6 +11,8 @@ from crossfeed.cluster.coordinator.stragglers import StragglerDetector
 from crossfeed.cluster.messages import (
     Attempt,
     GroupStepDone,
+    NodeProbed,
+    ProbeNode,
     QueryReplica,
     ReplicaActivity,
     ReplicaId,
@@ -107,3 +110,49 @@ def test_demoted_worker_cannot_have_its_peer_quarantined(is_demoted, is_fallback
     with pytest.raises(TransientError) as raised:
         asyncio.run(run_step(*arguments, fallback_workers=[worker] * is_fallback))
     assert isinstance(raised.value, PeerUnreachableError) == (is_fallback or not is_demoted)
+
+
+@pytest.mark.parametrize(
+    ("delays", "is_demoted"),
+    [([1.0, 0.1], True), ([0.1, 0.1], False), ([1.0, 1.0], False), ([0.1, 1.0], False)],
+)
+def test_slow_worker_is_demoted_before_its_report_can_quarantine_a_peer(delays, is_demoted):
+    membership, head, probed_indexes = Membership(1, 1, 0.0), ManifestRef(), []
+
+    async def handle_request(index, message, reply_type):
+        if not isinstance(message, ProbeNode):
+            raise PeerUnreachableError("the connection was lost", Address("worker", 1))
+        probed_indexes.append(index)
+        return NodeProbed(delays[index])
+
+    for index in range(2):
+        connection = SimpleNamespace(request=functools.partial(handle_request, index), closed=asyncio.Event())
+        membership.workers.append(Worker(connection, Address("worker", index)))
+    request = RunStep(ReplicaId(1, 1, 0), Attempt(1, 1), 0, head, head, {}, Step(1, False, True), [])
+    arguments = membership.workers[:1], [request], 600, lambda _: True, StragglerDetector(membership)
+
+    async def run_steps():
+        return await asyncio.gather(*(run_step(*arguments) for _ in range(3)), return_exceptions=True)
+
+    assert set(map(type, asyncio.run(run_steps()))) == {
+        TransientError if is_demoted else PeerUnreachableError
+    }
+    assert list(map(membership.is_demoted, membership.workers)) == [is_demoted, False]
+    assert sorted(probed_indexes) == [0, 1], "the reports of all views share one probe"
+
+
+def test_step_leaves_a_fallback_worker_once_a_healthy_standby_has_caught_up():
+    answers = [False, False, True]
+
+    async def wait_forever(message, reply_type):
+        await asyncio.Event().wait()
+
+    worker, head = Worker(SimpleNamespace(request=wait_forever), Address("worker", 0)), ManifestRef()
+    request = RunStep(ReplicaId(1, 1, 0), Attempt(1, 1), 0, head, head, {}, Step(1, False, True), [])
+    membership = Membership(1, 1, 0.0)
+    membership.demote_worker(worker.address)
+    arguments = [worker], [request], 600, lambda _: True, StragglerDetector(membership)
+    step = run_step(*arguments, fallback_workers=[worker], has_healthy_standby=lambda _: answers.pop(0))
+    with pytest.raises(TransientError, match="worker:0 is slow"):
+        asyncio.run(asyncio.wait_for(step, 60))
+    assert not answers

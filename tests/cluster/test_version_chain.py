@@ -171,7 +171,9 @@ def test_successor_leaves_a_worker_that_was_demoted_during_its_parent(tmp_path):
         return reply if request.target.sequence == 1 else await asyncio.Event().wait()
 
     run_step, storage.objects.run_step = storage.objects.run_step, block_successor
-    replicas = SimpleNamespace(has_standby=lambda range_index: True)
+    replicas = SimpleNamespace(
+        has_standby=lambda range_index: True, has_healthy_standby=lambda range_index: False
+    )
     with pytest.raises(TransientError, match="is slow"):
         commit_two_versions(
             storage, lambda chain: asyncio.run(asyncio.wait_for(chain, 30)), membership, replicas

@@ -191,6 +191,7 @@ class VersionChain:
                 self.stragglers,
                 may_forward,
                 fallback_workers,
+                self.replicas.has_healthy_standby,
             )
             record = self.access.add_results(transitions.add_step_results(record, results), access, results)
             name_prefix = attempt_id.get_object_name(record.build, f"{index}-bundle")

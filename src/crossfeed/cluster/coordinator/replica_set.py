@@ -155,6 +155,11 @@ class ReplicaSet:
         """Return whether the range is loaded on more than one worker."""
         return sum(state.head is not None for state in self._ranges[range_index].values()) > 1
 
+    def has_healthy_standby(self, range_index: int) -> bool:
+        """Return whether a worker that is neither demoted nor quarantined has synchronized the range."""
+        healthy = self._select_healthy(self._ranges[range_index])
+        return any(state.head is not None and state.sync_started_at is None for state in healthy)
+
     def get_pins(self) -> Iterator[int]:
         return (state.pinned_sequence for state in _list_states(self._ranges + self._next_ranges))
 
@@ -250,15 +255,18 @@ class ReplicaSet:
         if primary and primary.is_warm(head, self._committed_at, _MAX_WAIT_FOR_PRIMARY):
             return primary if is_primary_ready else None
         ready = [state for state in states.values() if state.is_ready(head)]
-        healthy = [
-            state
-            for state in states.values()
-            if not state.worker.is_quarantined and not self._membership.is_demoted(state.worker)
-        ]
+        healthy = self._select_healthy(states)
         if any(state.is_catching_up(_MAX_WAIT_AFTER_DEMOTION) for state in healthy):
-            # A step that starts on a demoted worker is not abandoned for that worker's slowness.
+            # A step that starts on a demoted worker would be abandoned once the healthy one is ready.
             ready = [state for state in ready if state in healthy]
         return next(iter(ready), None)
+
+    def _select_healthy(self, states: dict[Worker, ReplicaState]) -> list[ReplicaState]:
+        return [
+            state
+            for worker, state in states.items()
+            if worker.is_connected and not worker.is_quarantined and not self._membership.is_demoted(worker)
+        ]
 
     def _start_waiting_loads(self) -> None:
         load_limit = max(_MIN_LOAD_LIMIT, len(self._ranges) // _RANGES_PER_LOAD)

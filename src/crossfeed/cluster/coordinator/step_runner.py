@@ -51,23 +51,29 @@ async def run_step(
     stragglers: StragglerDetector,
     may_forward: bool = False,
     fallback_workers: Collection[Worker] = (),
+    has_healthy_standby: Callable[[int], bool] = lambda range_index: False,
 ) -> list[StepDone]:
     """Send each worker its request, and return the replies. The first failure ends the wait.
 
     Every `straggler_timeout` seconds, the workers are asked whether one of them is the cause of the wait.
-    That ends the wait too, once `has_standby` is true for its range index. So does a worker's demotion,
-    except for `fallback_workers`, which were chosen in spite of theirs.
+    That ends the wait too, once `has_standby` is true for its range index. So does a worker's demotion.
+    `fallback_workers` were chosen in spite of theirs, so for them `has_healthy_standby` must be true.
 
     With `may_forward`, the first worker of each group forwards the others' requests. The coordinator's
     messages then grow only with the square root of the ranges.
     """
 
+    def is_replaceable(index: int) -> bool:
+        return (has_healthy_standby if workers[index] in fallback_workers else has_standby)(index)
+
     async def run_range(worker: Worker, index: int) -> StepDone:
         try:
             return await worker.connection.request(requests[index], StepDone)
         except PeerUnreachableError as error:
-            is_replaceable = worker not in fallback_workers and has_standby(index)
-            if error.address != worker.address and stragglers.is_demoted(worker) and is_replaceable:
+            if error.address == worker.address or not is_replaceable(index):
+                raise
+            await stragglers.demote_if_slower(worker, error.address)
+            if stragglers.is_demoted(worker):
                 # Its own link is the likelier cause, and the peer may hold its standby.
                 raise TransientError(f"the worker at {worker.address} is slow: {error}") from error
             raise
@@ -86,14 +92,13 @@ async def run_step(
     replies = [asyncio.ensure_future(run_ranges(group)) for group in groups]
     late_seconds = _LATE_SECONDS + _LATE_SECONDS_PER_RANGE * len(workers)
     all_replies = asyncio.gather(*replies)
-    undemoted_indexes = [index for index, worker in enumerate(workers) if worker not in fallback_workers]
     try:
         check_at = time.monotonic() + straggler_timeout
         while not (await asyncio.wait([all_replies], timeout=min(late_seconds, straggler_timeout)))[0]:
             stragglers.report_late_step({w: r.replica_id for w, r in zip(workers, requests, strict=True)})
-            for index in undemoted_indexes:
-                if stragglers.is_demoted(workers[index]) and has_standby(index):
-                    raise TransientError(f"the worker at {workers[index].address} is slow")
+            for index, worker in enumerate(workers):
+                if stragglers.is_demoted(worker) and is_replaceable(index):
+                    raise TransientError(f"the worker at {worker.address} is slow")
             if time.monotonic() >= check_at:
                 await _check_progress(workers, requests, straggler_timeout, has_standby)
                 check_at = time.monotonic() + straggler_timeout

@@ -5,6 +5,9 @@ the workers that answer a message last, or have been busy longest. Each runs a p
 same time as a worker with median times. That one is a suspect too, since a slow link need not show in either
 time. Only one that is much slower than a typical one, twice in a row, is demoted, so nothing moves when all
 are slow or when the step is merely large.
+
+A worker that loses its connection to a peer is compared with that peer at once. The loss counts as the first
+of the two results. Otherwise a healthy peer would be quarantined, and lose the copies that the retry needs.
 """
 
 import asyncio
@@ -18,6 +21,7 @@ from typing import TypeVar
 from crossfeed.cluster.coordinator.membership import Membership, Worker
 from crossfeed.cluster.health import is_much_slower
 from crossfeed.cluster.messages import NodeProbed, ProbeNode, QueryReplica, ReplicaActivity, ReplicaId
+from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 
 ReplyT = TypeVar("ReplyT")
@@ -59,6 +63,7 @@ class StragglerDetector:
         self._membership = membership
         self._late_replicas: dict[Worker, ReplicaId] = {}
         self._has_late_step = asyncio.Event()
+        self._comparisons: dict[tuple[Worker, Worker], asyncio.Task[None]] = {}
 
     def is_demoted(self, worker: Worker) -> bool:
         return self._membership.is_demoted(worker)
@@ -67,18 +72,36 @@ class StragglerDetector:
         self._late_replicas |= replicas
         self._has_late_step.set()
 
+    async def demote_if_slower(self, worker: Worker, peer_address: Address) -> None:
+        """Demote `worker` if it is much slower than its peer. Concurrent calls share one comparison."""
+        peers = [
+            item for item in self._membership.workers if item.address == peer_address and item.is_connected
+        ]
+        if peers and not self.is_demoted(worker):
+            if (pair := (worker, peers[0])) not in self._comparisons:
+                self._comparisons[pair] = asyncio.create_task(self._compare_with_peer(*pair))
+            await asyncio.shield(self._comparisons[pair])
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             while await self._has_late_step.wait():
                 for worker in await self._find_stragglers(dict(self._late_replicas)):
-                    _logger.warning(
-                        "the worker at %s is slow, so its standbys run its ranges", worker.address
-                    )
-                    self._membership.end_other_quarantines(worker)
+                    self._start_demotion(worker)
                     tasks.create_task(self._demote_until_recovered(worker))
                 await asyncio.sleep(_SEARCH_INTERVAL + _SEARCH_INTERVAL_PER_WORKER * len(self._late_replicas))
                 self._late_replicas.clear()
                 self._has_late_step.clear()
+
+    async def _compare_with_peer(self, worker: Worker, peer: Worker) -> None:
+        delays = await _probe_workers([worker, peer])
+        del self._comparisons[worker, peer]
+        if worker.is_connected and _select_slower(delays, peer):
+            self._start_demotion(worker)
+
+    def _start_demotion(self, worker: Worker) -> None:
+        _logger.warning("the worker at %s is slow, so its standbys run its ranges", worker.address)
+        self._membership.end_other_quarantines(worker)
+        self._membership.demote_worker(worker.address)
 
     def _list_active_workers(self) -> list[Worker]:
         return [worker for worker in self._membership.workers if not self._membership.is_demoted(worker)]
