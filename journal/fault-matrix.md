@@ -8,7 +8,7 @@ The runs found [a coordinator that never returned to standby](deposed-coordinato
 [LIMIT-6](limit-6-worker-on-a-slow-link.md).
 
 LIMIT-6's run also has `pause:minio:90`, in which the export's lag reached 103 s and 83 s against 60. In the first, the exporter's write timed out, and
-the checker's own Delta Lake client got no answer for 80 s. The views' lag was 40 s and 20 s. No fix was attempted.
+the checker's own Delta Lake client got no answer for 80 s. The views' lag was 40 s and 20 s. [The causes](export-during-a-minio-pause.md) were found later.
 
 ## The whole scenario
 

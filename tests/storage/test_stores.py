@@ -2,8 +2,9 @@
 
 import os
 import signal
+import socket
 from base64 import b64encode
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pyarrow as pa
 import pytest
@@ -134,6 +135,22 @@ def test_one_endpoint_alone_cannot_declare_an_object_missing(minio):
         with pytest.raises(TransientError) as failure:
             S3ObjectStore(minio.url, {**minio.options, "endpoint": endpoints}).get("absent")
         assert not isinstance(failure.value, ObjectNotFoundError)
+
+
+def test_failed_attempts_do_not_lengthen_the_wait_for_a_silent_endpoint(minio, monkeypatch):
+    timeouts = []
+
+    def record_timeout(futures, timeout, return_when):
+        if len(futures) == 1:
+            timeouts.append(timeout)
+        return wait(futures, timeout, return_when)
+
+    monkeypatch.setattr("crossfeed.storage.s3.wait", record_timeout)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        endpoints = [*[minio.endpoint] * 3, f"http://127.0.0.1:{listener.getsockname()[1]}"]
+        with pytest.raises(ObjectNotFoundError):
+            S3ObjectStore(minio.url, {**minio.options, "endpoint": endpoints}).get("absent")
+    assert max(timeouts) == pytest.approx(timeouts[0])
 
 
 def test_each_revision_has_one_winner(metadata):

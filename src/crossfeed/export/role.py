@@ -33,6 +33,7 @@ from crossfeed.model.errors import (
 )
 from crossfeed.storage.export_record import read_export_records
 from crossfeed.storage.marker import check_marker
+from crossfeed.storage.object_store import ObjectStoreError
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import read_catalog
 
@@ -147,7 +148,10 @@ def _export_periodically(
             errors.set_error(str(error))
             if isinstance(error, UnreadableObjectError):
                 unreadable_objects[url] = error.object_name
-            retries.record_attempt(time.monotonic() - started_at)
+            # The duration of an attempt that waited for a timeout says nothing about its cost.
+            retries.record_attempt(
+                0 if isinstance(error, ObjectStoreError) else time.monotonic() - started_at
+            )
             if exporter:
                 with suppress(FencedError):
                     exporter.record_failure(str(error))

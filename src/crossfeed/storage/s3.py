@@ -209,7 +209,7 @@ class S3ObjectStore(ObjectStore):
             if is_due and (not pending or (may_hedge and self._hedge_budget.try_acquire())):
                 client = clients[(first_index + attempt_count) % len(clients)]
                 pending[self._executor.submit(send, client)] = attempt_count
-                next_attempt_at = now + hedge_delay * 2**attempt_count
+                next_attempt_at = now + hedge_delay * 2 ** (len(pending) - 1)
                 attempt_count += 1
             timeout = max(next_attempt_at - now, _FIRST_RETRY_DELAY)
             if not pending:

@@ -3,8 +3,12 @@
 The client is a process of its own, with the arguments `URL OPTIONS_JSON SAMPLE_INTERVAL_SECONDS`, because the
 threads of deltalake stay in the network namespace of their first use. It prints each `Read` as a line of
 JSON. After SIGUSR1, every read is a sample.
+
+`OPTIONS_JSON` lists the storage options of each endpoint. The read after a failed one uses the next endpoint,
+because a MinIO node that receives no writes can block its reads for as long as another node is paused.
 """
 
+import itertools
 import json
 import signal
 import subprocess
@@ -41,7 +45,11 @@ class ExportRecorder:
     def __init__(self, export: Export, history: History) -> None:
         options = {name: value for name, value in export.store_options.items() if isinstance(value, str)}
         options |= {"allow_http": "true", "timeout": "10s", "max_retries": "1"}
-        arguments = [export.url, json.dumps(options), str(export.sample_interval_seconds)]
+        endpoints = export.store_options.get("endpoint")
+        endpoint_options = (
+            [options | {"endpoint": item} for item in endpoints] if isinstance(endpoints, list) else [options]
+        )
+        arguments = [export.url, json.dumps(endpoint_options), str(export.sample_interval_seconds)]
         self._reads = history.export_reads
         self._process = GuardedProcess(
             [sys.executable, "-P", "-m", __name__, *arguments], stdout=subprocess.PIPE
@@ -99,7 +107,8 @@ def _read_table(
     return rows, Contents(*view, row_count, checksum, [])
 
 
-def _print_reads(url: str, options: dict[str, str], sample_interval_seconds: float) -> None:
+def _print_reads(url: str, endpoint_options: list[dict[str, str]], sample_interval_seconds: float) -> None:
+    options = next(options_cycle := itertools.cycle(endpoint_options))
     is_ending, sampled_at = threading.Event(), 0.0
     signal.signal(signal.SIGUSR1, lambda *_: is_ending.set())
     while True:
@@ -108,7 +117,7 @@ def _print_reads(url: str, options: dict[str, str], sample_interval_seconds: flo
             is_sample = is_ending.is_set() or invoked_at - sampled_at >= sample_interval_seconds
             rows, contents = _read_table(url, options, is_sample)
         except Exception as error:  # deltalake raises the base class for a failed scan.
-            message = str(error)[:500]
+            message, options = str(error)[:500], next(options_cycle)
         sampled_at = invoked_at if contents else sampled_at
         read = Read(FAILOVER_CLIENT, 0, invoked_at, time.time(), rows, contents, message)
         print(msgspec.json.encode(read).decode(), flush=True)

@@ -1,0 +1,18 @@
+# The export lagged for as long as one MinIO node was paused
+
+**Found by:** the reviewer who ran the fault matrix.
+
+**Symptom:** Under `pause:minio:90`, the checker measured 83 s and 103 s for the export, against 60 s. The views lagged 20 s and 40 s.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| The checker's Delta Lake client knew one MinIO node. A node waits for all drives on a read, and marks a peer offline only when a write to it times out | Its reads timed out for 63 s and 84 s, and in the first case the table had advanced meanwhile. Without Crossfeed, two nodes that took writes answered new reads after 3 s. The third took none, and answered no read of an object in a pause of 80 s | The client uses the next node after a failed read. The limit, its timeouts and the checks are the same, and reads must now be monotonic across nodes |
+| The exporter waited after a failure for at least as long as the attempt had taken | In the run with 103 s, a write timed out 33 s into the pause, and the next attempt ended at 93 s | That rule no longer applies to a failure of the object store. The delay starts at 1 s and doubles up to 30 s |
+| Each commit first reads its absent `N.json`, which takes five attempts. Every 404 doubled the wait for the next endpoint, so the paused one could cost 11 s | Commits followed each other after 16 s instead of 5 s | The delay before a hedge doubles only with the attempts that are still pending |
+
+**Wrong guess:** that the paused node held a lock on `_last_checkpoint`. That is only the first object that the client reads.
+
+**Cost:** An export that always fails on the store after a long rewrite repeats it after at most 30 s. After three 404 replies, a slow endpoint has less time to contradict them.
+
+**Tests:** `test_read_after_a_failure_uses_the_next_endpoint`, `test_wait_for_the_store_does_not_lengthen_the_retry_delay`,
+`test_failed_attempts_do_not_lengthen_the_wait_for_a_silent_endpoint`
