@@ -1,5 +1,6 @@
 """`crossfeed verify`: the comparison of views with their mirrors, and of mirrors with their sources."""
 
+from collections.abc import Iterator
 from contextlib import closing
 from typing import TYPE_CHECKING, Annotated
 
@@ -32,10 +33,11 @@ def verify_views(
 ) -> None:
     """Compare mirrors with the sources, and views with their mirrors. Exit with 3 if any row differs."""
     from crossfeed.cli.explain import select_view_names
-    from crossfeed.cluster.verification.repair import repair_view
+    from crossfeed.cluster.verification.repair import find_served_build, repair_view
     from crossfeed.cluster.verification.verifier import find_published_definition, verify_view
     from crossfeed.config.loader import load_config
     from crossfeed.storage.pipeline_storage import open_existing_storage
+    from crossfeed.storage.records import read_view_snapshot
 
     if is_forced and not is_repairing:
         raise ConfigError("--force needs --repair")
@@ -47,8 +49,19 @@ def verify_views(
             "the pipeline has never run", "Start it with `crossfeed run`, or correct storage.url."
         )
 
+    compared_builds: dict[str, int | None] = {}
+
+    def select_unchecked_views() -> Iterator[str]:
+        """A build published after its view's comparison may have copied another view's wrong rows."""
+        yield from names
+        for name, build in list(compared_builds.items()):
+            if find_served_build(read_view_snapshot(storage.metadata), name) != build:
+                yield name
+
     def count_failed_checks(name: str, stops_at_first: bool) -> int:
         count = 0
+        if is_repairing:
+            compared_builds[name] = find_served_build(read_view_snapshot(storage.metadata), name)
         with closing(verify_view(config, storage, name, stall_timeout)) as results:
             for result in results:
                 print(_format_result(result), flush=True)
@@ -69,7 +82,7 @@ def verify_views(
         return count_failed_checks(name, stops_at_first=False)
 
     failed_count, errors = 0, []
-    for name in names:
+    for name in select_unchecked_views():
         print(name, flush=True)
         try:
             failed_count += check_view(name)

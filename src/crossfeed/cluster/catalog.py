@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.damaged_builds import is_frozen_as_damaged
 from crossfeed.cluster.outdated_plans import PLANNER_VERSION, has_outdated_plan, lacks_error_columns
 from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
 from crossfeed.cluster.source_types import find_retyped_mirrors, update_source_types
@@ -202,7 +203,10 @@ def _describe_alteration(planned: TableSchema, actual: TableSchema) -> str | Non
 def _choose_donors(
     config: Config, mirror: Mirror, candidates: Iterable[ViewDefinition], stored: ViewSnapshot
 ) -> tuple[Donor, ...]:
-    """Cover the columns of `mirror` greedily with full mirrors. Those that are still captured come first."""
+    """Cover the columns of `mirror` greedily with full mirrors.
+
+    Those that are still captured come first, and of equal offers the first in `candidates`.
+    """
     key, digests = mirror.table.key_names, compute_column_digests(config, mirror.table)
     missing = {column.name for column in mirror.table.columns}.difference(key)
     offers = []
@@ -232,7 +236,7 @@ def _choose_donors(
     while offers := [
         (is_valid, names & missing, build) for is_valid, names, build in offers if names & missing
     ]:
-        _, names, build = max(offers, key=lambda offer: (offer[0], len(offer[1]), offer[2]))
+        _, names, build = max(offers, key=lambda offer: (offer[0], len(offer[1])))
         donors.append(Donor(build, tuple(sorted(names))))
         missing -= names
     return tuple(donors)
@@ -440,7 +444,11 @@ def add_donors(
 ) -> ViewDefinition:
     if definition.name in stored.catalog.reloaded_views:
         return definition
-    candidates = {item.name: item for item in existing if stored.is_published(item.build)}.values()
+    served = {item.name: item for item in existing if stored.is_published(item.build)}
+    # Another view's mirror may have wrong rows, and is copied without a comparison.
+    candidates = sorted(served.values(), key=lambda item: (item.name != definition.name, -item.build))
+    if definition.name in served and is_frozen_as_damaged(served[definition.name]):
+        del candidates[1:]
     donors = {
         mirror.name: chosen
         for mirror in definition.plan.mirrors

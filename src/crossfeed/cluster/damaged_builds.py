@@ -25,8 +25,29 @@ def read_damaged_builds(metadata: MetadataStore) -> set[int]:
     return read_record(metadata, DAMAGED_BUILDS_KEY, set[int]) or set()
 
 
+def is_frozen_as_damaged(definition: ViewDefinition) -> bool:
+    return definition.freeze_cause == _FREEZE_CAUSE
+
+
+def list_dependent_builds(views: ViewSnapshot, definition: ViewDefinition) -> set[int]:
+    """Return the build of `definition`, its successors, and the unpublished builds that copy from those."""
+    later = [item for item in views.catalog.definitions if item.build > definition.build]
+    builds = {definition.build} | {item.build for item in later if item.name == definition.name}
+    return builds | {
+        item.build
+        for item in later
+        if not views.is_published(item.build)
+        and any(donor.build in builds for donors in item.donors.values() for donor in donors)
+    }
+
+
 def replace_damaged_builds(views: ViewSnapshot, damaged_builds: set[int]) -> Catalog:
     """Return the catalog in which each of `damaged_builds` is frozen, and has a successor if it needs one."""
+    for item in views.catalog.definitions:
+        if item.build in damaged_builds and views.is_published(item.build) and not is_frozen_as_damaged(item):
+            # A build may have been added since the report, as at the start of a stopped pipeline.
+            dependent_builds = list_dependent_builds(views, item)
+            damaged_builds = damaged_builds | {b for b in dependent_builds if not views.is_published(b)}
     definitions, next_build = list(views.catalog.definitions), views.catalog.next_build
     newest_builds = {item.name: item.build for item in definitions if not item.is_removed}
     restarted_builds = set()

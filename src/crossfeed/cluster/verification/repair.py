@@ -2,7 +2,7 @@
 
 import time
 
-from crossfeed.cluster.damaged_builds import report_damaged_build
+from crossfeed.cluster.damaged_builds import list_dependent_builds, report_damaged_build
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, LEASE_DURATION
 from crossfeed.model.errors import DataError, TransientError
 from crossfeed.storage.metadata_store import MetadataStore
@@ -16,10 +16,10 @@ def repair_view(metadata: MetadataStore, definition: ViewDefinition, stall_timeo
 
     Also raise after `stall_timeout` seconds without a coordinator, or with an error of a whole table.
     """
-    builds = _list_affected_builds(read_view_snapshot(metadata), definition)
+    builds = list_dependent_builds(read_view_snapshot(metadata), definition)
     report_damaged_build(metadata, *builds)
     lease, renewed_at, error_free_at = None, time.monotonic(), time.monotonic()
-    while (served := _find_served_build(views := read_view_snapshot(metadata), definition.name)) in builds:
+    while (served := find_served_build(views := read_view_snapshot(metadata), definition.name)) in builds:
         is_frozen = any(item.is_frozen for item in views.catalog.definitions if item.build == served)
         for record in views.records.values() if is_frozen else ():
             is_successor = record.name == definition.name and record.build > max(builds)
@@ -45,18 +45,6 @@ def repair_view(metadata: MetadataStore, definition: ViewDefinition, stall_timeo
         time.sleep(_POLL_INTERVAL)
 
 
-def _list_affected_builds(views: ViewSnapshot, definition: ViewDefinition) -> set[int]:
-    """Return the build of `definition`, its successors, and the unpublished builds that copy from those."""
-    later = [item for item in views.catalog.definitions if item.build > definition.build]
-    builds = {definition.build} | {item.build for item in later if item.name == definition.name}
-    return builds | {
-        item.build
-        for item in later
-        if not views.is_published(item.build)
-        and any(donor.build in builds for donors in item.donors.values() for donor in donors)
-    }
-
-
 def _find_table_error(metadata: MetadataStore, definition: ViewDefinition) -> str | None:
     errors = (
         record.table_errors.get(mirror.table.name)
@@ -66,6 +54,6 @@ def _find_table_error(metadata: MetadataStore, definition: ViewDefinition) -> st
     return next(filter(None, errors), None)
 
 
-def _find_served_build(views: ViewSnapshot, view_name: str) -> int | None:
+def find_served_build(views: ViewSnapshot, view_name: str) -> int | None:
     builds = [item.build for item in views.catalog.definitions if item.name == view_name]
     return max(filter(views.is_published, builds), default=None)
