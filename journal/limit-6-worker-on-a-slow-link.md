@@ -13,7 +13,7 @@ logged, cost 15.5, 6.1, 4.0, 12.2 and 7.9 s. All runs had three workers, four vi
 | A pipelined version began just after the demotion, on its parent's workers, and counted as a deliberate use of the slow one | With the first three fixes, `slow-disk:worker` cost 14.4 s, the only miss among the matrix's 93 faults | Only a worker that was demoted before its chain of versions began is exempt |
 | If both holders of a range were demoted, the old primary stayed first, and the second fix passed over the other | The independent tester of takeovers cut one worker off from the store just after the other had recovered: 11 to 20 s | The worker that was demoted last is chosen last. That takes 6.0 to 6.3 s, or 10.1 s if the other is still slow |
 | A report that preceded the demotion quarantined the healthy peer for 20 s | The run of the bug list, repeated, cost 20.0 s. By then a quarantined worker was passed over even for a demoted one, which made it worse | A demotion ends the others' quarantines, and only a worker with neither mark displaces another |
-| Even a quarantine of 1.4 s released the healthy peer's copies. Without a standby the next steps stayed on the slow worker, and the largest view then needed a full load | Ten faults cost 2.4 to 8.4 s, and once 17.7 s. A stall of the machine's disk explains 4 s of that | A worker that reports a peer is first probed beside it, and is demoted instead if it is much slower |
+| Even a quarantine of 1.4 s released the healthy peer's copies. Without a standby the next steps stayed on the slow worker, and the largest view then needed a full load | Ten faults cost 2.4 to 8.4 s, and once 17.7 s. A stall of the machine's disk explains 4 s of that | A worker that reports a peer is first probed beside it, and is demoted instead if it is the slower one. Demanding the usual factor of 4 failed on a machine with a load average of 150: 1.22 s against 0.49 s, and a lag of 14.3 s |
 | A step that began on a demoted worker, for lack of a ready standby, stayed there when one became ready | The code | It is abandoned once a worker with neither mark has synchronized the range. That worker is then ready unless a version was committed, so attempts cannot alternate without progress |
 
 **Cost:** A search probes up to seven workers instead of three. The quarantine of a peer that is really unreachable begins one probe later, which is 0.4 s.

@@ -114,7 +114,7 @@ def test_demoted_worker_cannot_have_its_peer_quarantined(is_demoted, is_fallback
 
 @pytest.mark.parametrize(
     ("delays", "is_demoted"),
-    [([1.0, 0.1], True), ([0.1, 0.1], False), ([1.0, 1.0], False), ([0.1, 1.0], False)],
+    [([1.0, 0.5], True), ([0.2, 0.1], False), ([1.0, 1.0], False), ([0.1, 1.0], False)],
 )
 def test_slow_worker_is_demoted_before_its_report_can_quarantine_a_peer(delays, is_demoted):
     membership, head, probed_indexes = Membership(1, 1, 0.0), ManifestRef(), []

@@ -63,17 +63,19 @@ async def run_step(
     messages then grow only with the square root of the ranges.
     """
 
-    def is_replaceable(index: int) -> bool:
-        return (has_healthy_standby if workers[index] in fallback_workers else has_standby)(index)
+    def must_be_replaced(index: int) -> bool:
+        has_replacement = has_healthy_standby if workers[index] in fallback_workers else has_standby
+        return stragglers.is_demoted(workers[index]) and has_replacement(index)
 
     async def run_range(worker: Worker, index: int) -> StepDone:
         try:
             return await worker.connection.request(requests[index], StepDone)
         except PeerUnreachableError as error:
-            if error.address == worker.address or not is_replaceable(index):
+            if error.address == worker.address:
                 raise
-            await stragglers.demote_if_slower(worker, error.address)
-            if stragglers.is_demoted(worker):
+            if not must_be_replaced(index):
+                error.address = await stragglers.attribute_lost_connection(worker, error.address)
+            if error.address != worker.address and must_be_replaced(index):
                 # Its own link is the likelier cause, and the peer may hold its standby.
                 raise TransientError(f"the worker at {worker.address} is slow: {error}") from error
             raise
@@ -97,7 +99,7 @@ async def run_step(
         while not (await asyncio.wait([all_replies], timeout=min(late_seconds, straggler_timeout)))[0]:
             stragglers.report_late_step({w: r.replica_id for w, r in zip(workers, requests, strict=True)})
             for index, worker in enumerate(workers):
-                if stragglers.is_demoted(worker) and is_replaceable(index):
+                if must_be_replaced(index):
                     raise TransientError(f"the worker at {worker.address} is slow")
             if time.monotonic() >= check_at:
                 await _check_progress(workers, requests, straggler_timeout, has_standby)

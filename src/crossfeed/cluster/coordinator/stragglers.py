@@ -6,8 +6,9 @@ same time as a worker with median times. That one is a suspect too, since a slow
 time. Only one that is much slower than a typical one, twice in a row, is demoted, so nothing moves when all
 are slow or when the step is merely large.
 
-A worker that loses its connection to a peer is compared with that peer at once. The loss counts as the first
-of the two results. Otherwise a healthy peer would be quarantined, and lose the copies that the retry needs.
+When a worker loses its connection to a peer, one of the two must leave the steps. That is the one with more
+failed links, or else the reporting worker if it is slow, and slower than the peer. A healthy peer that is
+quarantined instead loses the copies that the retry needs.
 """
 
 import asyncio
@@ -18,8 +19,9 @@ from collections.abc import Awaitable, Collection, Mapping
 from contextlib import suppress
 from typing import TypeVar
 
+from crossfeed.cluster.coordinator.failed_links import FailedLinks
 from crossfeed.cluster.coordinator.membership import Membership, Worker
-from crossfeed.cluster.health import is_much_slower
+from crossfeed.cluster.health import MIN_SLOW_DELAY, is_much_slower
 from crossfeed.cluster.messages import NodeProbed, ProbeNode, QueryReplica, ReplicaActivity, ReplicaId
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
@@ -63,7 +65,8 @@ class StragglerDetector:
         self._membership = membership
         self._late_replicas: dict[Worker, ReplicaId] = {}
         self._has_late_step = asyncio.Event()
-        self._comparisons: dict[tuple[Worker, Worker], asyncio.Task[None]] = {}
+        self._failed_links = FailedLinks()
+        self._shared_probes: dict[Worker, asyncio.Task[float]] = {}
 
     def is_demoted(self, worker: Worker) -> bool:
         return self._membership.is_demoted(worker)
@@ -72,15 +75,25 @@ class StragglerDetector:
         self._late_replicas |= replicas
         self._has_late_step.set()
 
-    async def demote_if_slower(self, worker: Worker, peer_address: Address) -> None:
-        """Demote `worker` if it is much slower than its peer. Concurrent calls share one comparison."""
-        peers = [
-            item for item in self._membership.workers if item.address == peer_address and item.is_connected
-        ]
-        if peers and not self.is_demoted(worker):
-            if (pair := (worker, peers[0])) not in self._comparisons:
-                self._comparisons[pair] = asyncio.create_task(self._compare_with_peer(*pair))
-            await asyncio.shield(self._comparisons[pair])
+    async def attribute_lost_connection(self, worker: Worker, peer_address: Address) -> Address:
+        """Return the address to quarantine. Also demote `worker` if its slowness is the likely cause."""
+        peer = {item.address: item for item in self._membership.workers}.get(peer_address)
+        if peer is None or not peer.is_connected:
+            return peer_address
+        self._failed_links.add_link(worker, peer)
+        # The reports of the other ranges arrive during the probes.
+        delay, peer_delay = await asyncio.gather(*map(self._join_probe, (worker, peer)))
+        _logger.debug("%s (%.2f s) has lost %s (%.2f s)", worker.address, delay, peer_address, peer_delay)
+        if not (worker.is_connected and peer.is_connected):
+            return peer_address if worker.is_connected else worker.address
+        if partitioned := self._failed_links.find_partitioned_end(worker, peer):
+            for other in self._failed_links.list_peers(partitioned):
+                if other.is_quarantined and self._failed_links.list_peers(other) == [partitioned]:
+                    other.quarantined_until = 0.0
+            return partitioned.address
+        if delay > max(MIN_SLOW_DELAY, peer_delay) and not self.is_demoted(worker):
+            self._start_demotion(worker)
+        return peer_address
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -92,11 +105,12 @@ class StragglerDetector:
                 self._late_replicas.clear()
                 self._has_late_step.clear()
 
-    async def _compare_with_peer(self, worker: Worker, peer: Worker) -> None:
-        delays = await _probe_workers([worker, peer])
-        del self._comparisons[worker, peer]
-        if worker.is_connected and _select_slower(delays, peer):
-            self._start_demotion(worker)
+    def _join_probe(self, worker: Worker) -> Awaitable[float]:
+        """Return the delay of `worker`. The reports of all views and ranges share one running probe."""
+        if worker not in self._shared_probes:
+            self._shared_probes[worker] = asyncio.create_task(_probe_worker(worker))
+            self._shared_probes[worker].add_done_callback(lambda _: self._shared_probes.pop(worker))
+        return asyncio.shield(self._shared_probes[worker])
 
     def _start_demotion(self, worker: Worker) -> None:
         _logger.warning("the worker at %s is slow, so its standbys run its ranges", worker.address)
