@@ -43,6 +43,7 @@ That made the refusal of every literal with a word beside a computed cast unnece
 The developer's search for the same mistake found more wrong times. `'now()'::timestamptz` was exempt from replacement, and is replaced now. The text of
 a row, `'{n\ow}'::date[]` and `'today10:00'` are refused: whatever may still be a word after the replacement is an error.
 
-Cost: a PL/pgSQL call for each such document or computed cast, not measured. Tests: tests/serving/test_clock_words.py.
+Cost: a PL/pgSQL call for each such document or computed cast, not measured. The types `clock_text` and `checked_text` show in `pg_type`.
+That is accepted, since they are in `information_schema`, beside PostgreSQL's own helper types. Tests: tests/serving/test_clock_words.py.
 
 **Open:** `'10:00 today'` fails.

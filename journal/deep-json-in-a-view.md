@@ -5,8 +5,10 @@
 
 **Cause:** Only the gateway's database had the guard of `json_contains`.
 
-**Fix:** Every database has that macro, so plans are unchanged. A document of over 1,000 levels is an error in its cell.
+**Fix:** Every database has that macro, so plans are unchanged. A document of over 1,000 levels is an error in its cell. A cast cannot be
+replaced by a macro, so the planner wraps the JSON operands of each operator that has a `VARIANT` operand or result. Refusing the type would have stopped valid views.
 
 **Cost:** A call of Python for each vector of `json_contains`, not measured. A document that is deeper than 1,000 levels but fitted the stack is an error now.
+The plan of a view that converts JSON to `VARIANT` changes. A view that writes `system.main.json_contains` has no guard.
 
 **Test:** tests/engine/test_deep_json.py

@@ -9,8 +9,11 @@
 **Fix:** Each part of HAVING without an aggregate, a subquery or a volatile call is also emitted in WHERE, unless there
 are grouping sets.
 
-**Cost and limits:** In DuckDB's dialect, query nodes still aggregate every group first (expected failure in
-tests/serving/test_open_query_bugs.py). A related note in duckdb-faults.md, on aggregates that differ by a computed
+In DuckDB's dialect, query nodes aggregated every group first. Their scans now also apply the parts of HAVING that read only
+grouped columns of the view, after those of WHERE (tests/serving/test_having_on_keys.py).
+
+**Cost and limits:** That needs a SELECT of one view whose whole WHERE is in the scan. With a join or a computed key, the error remains (expected
+failure in tests/serving/test_open_query_bugs.py). A related note in duckdb-faults.md, on aggregates that differ by a computed
 -0.0, was tried too: the gateway gave either the exact answer or plain DuckDB's.
 
 **Test:** `test_group_that_having_removes_by_its_key_causes_no_error`

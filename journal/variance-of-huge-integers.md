@@ -8,7 +8,10 @@
 overflow, and they are combined exactly.
 
 **Cost and limits:** At first these sums took 240 ms instead of 22 ms for 5 million rows, because the scan kernel cannot divide. It now knows the
-quotient and remainder of a value below its divisor, which covers every column whose squares it could compute before: 24 ms. The squares of a
-fixed-scale `numeric` still fail beyond 38 digits (`test_variance_of_huge_fixed_scale_values` is expected to fail).
+quotient and remainder of a value below its divisor, which covers every column whose squares it could compute before: 24 ms.
 
-**Test:** `test_variance_of_huge_integers_is_exact`
+**Fixed-scale values:** Their squares overflowed a `DECIMAL` too, as with `numeric(38,9)` values near a billion. For a type of over 14 digits, the values
+that have more are now squared exactly and summed as `BIGNUM`. The scan kernel does not compute that: `var_pop` of 5 million `numeric(18,2)` values on
+two threads took 151 to 198 ms, against 21 to 26 ms before. Narrower types are unchanged.
+
+**Tests:** `test_variance_of_huge_integers_is_exact`, `test_variance_of_huge_fixed_scale_values_is_exact`

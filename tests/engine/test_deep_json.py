@@ -12,7 +12,15 @@ def create_tables(depth):
 
 
 @pytest.mark.parametrize(
-    "condition", ["json_contains(j, '1')", "json_contains(t, t)", "j.json_contains('1')"]
+    "condition",
+    [
+        "json_contains(j, '1')",
+        "json_contains(t, t)",
+        "j.json_contains('1')",
+        "j::VARIANT IS NOT NULL",
+        "[json_extract(t, 0)]::VARIANT IS NOT NULL",
+        "coalesce(NULL::VARIANT, j) IS NOT NULL",
+    ],
 )
 def test_deep_document_is_a_cell_error(condition):
     sql = f"SELECT id, {condition} AS x FROM db.documents"
@@ -20,3 +28,9 @@ def test_deep_document_is_a_cell_error(condition):
     errors = create_tables(1001).load_view(sql).errors
     assert errors.blocking.count + errors.cells.count == 1
     assert "more than 1000 levels" in repr(errors)
+
+
+@pytest.mark.parametrize("value", ["TRY(json_contains(j, '1'))", "TRY_CAST(j AS VARIANT)"])
+def test_deep_document_is_null_under_try(value):
+    cluster = create_tables(1001).load_view(f"SELECT id, {value} IS NULL AS x FROM db.documents")
+    assert count_view_rows(cluster) == {(1, False): 1, (2, True): 1}

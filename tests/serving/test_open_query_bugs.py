@@ -18,20 +18,6 @@ def test_value_beyond_the_memory_limit_is_refused(tmp_path):
         connection.execute(sql)
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.DataError, reason="each shard aggregates every group")
-def test_group_that_having_removes_causes_no_error_in_duckdbs_dialect(tmp_path):
-    with ShardedGateway(tmp_path, 2, dialect="duckdb") as gateway, gateway.connect() as connection:
-        gateway.load_view("codes", "SELECT ['1', 'x'][i % 2 + 1] AS code FROM range(100) t(i)")
-        sql = "SELECT sum(code::INTEGER) FROM codes GROUP BY code HAVING code <> 'x'"
-        assert connection.execute(sql).fetchall() == [(50,)]
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.DataError, reason="the squares need over 38 digits")
-def test_variance_of_huge_fixed_scale_values(connection):
-    sql = "SELECT var_pop((order_id * 0 + 1e19)::numeric(20)) FROM freight"
-    assert connection.execute(sql).fetchone() == (0,)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first FETCH computes the later rows too")
 def test_expression_of_a_half_read_cursor_follows_a_new_time_zone(connection):
     connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT 'epoch'::timestamptz::text FROM freight; FETCH c")
@@ -46,3 +32,18 @@ def test_started_cursor_returns_a_row_value_that_a_new_time_zone_preserves(conne
     connection.execute(f"SET TimeZone = 'UTC'; BEGIN; DECLARE c CURSOR FOR {sql}; FETCH c")
     connection.execute(f"SET TimeZone = '{time_zone}'")
     assert connection.execute("FETCH c").fetchone() == (("2024-01-01 10:00:00+00",),)
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.DataError, reason="a scan applies HAVING only to columns")
+def test_computed_group_that_having_removes_causes_no_error_in_duckdbs_dialect(tmp_path):
+    with ShardedGateway(tmp_path, 2, dialect="duckdb") as gateway, gateway.connect() as connection:
+        gateway.load_view("codes", "SELECT ['1', 'x'][i % 2 + 1] AS code FROM range(100) t(i)")
+        sql = "SELECT sum(code::INTEGER) FROM codes GROUP BY upper(code) HAVING upper(code) <> 'X'"
+        assert connection.execute(sql).fetchall() == [(50,)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.QueryCanceled, reason="the whole series is sorted")
+def test_limit_ends_a_large_series(connection):
+    connection.execute("SET statement_timeout = '2s'")
+    sql = f"SELECT g, (SELECT count(*) FROM freight) FROM generate_series(1, {10**15}) g LIMIT 1"
+    assert connection.execute(sql).fetchall() == [(1, 1000)]

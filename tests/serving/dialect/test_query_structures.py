@@ -239,6 +239,24 @@ def test_zero_in_an_array_keeps_its_sign(reference, any_gateway):
     check_equal_answers(reference, any_gateway, queries)
 
 
+def test_variance_of_huge_fixed_scale_values_is_exact(reference, any_gateway):
+    queries = [
+        sql.format(f"(SELECT id, {value} AS n FROM typed) s")
+        for value in (
+            "(id * 0 + 1e19)::numeric(20)",
+            "((id % 3 - 1) * 1e25 + id / 7.0)::numeric(38,9)",
+            "(nullif(id % 4, 3) * 0.01 + 999999999999.99)::numeric(18,2)",
+            "CASE WHEN id > 3 THEN (id * 1e18)::numeric(25,4) ELSE (id * -1e19)::numeric(25,1) END",
+        )
+        for sql in (
+            "SELECT stddev(n), variance(n), var_pop(n) FILTER (WHERE id < 0) FROM {}",
+            "SELECT id % 2, stddev(n) FILTER (WHERE id > 2) FROM {} GROUP BY 1",
+            "SELECT id, variance(n) OVER (ORDER BY id ROWS 4 PRECEDING) FROM {}",
+        )
+    ]
+    check_equal_answers(reference, any_gateway, queries)
+
+
 def test_variance_of_huge_integers_is_exact(reference, any_gateway):
     queries = [
         sql.format(f"(SELECT id, {value} AS n FROM typed) s")

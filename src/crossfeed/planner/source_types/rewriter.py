@@ -13,7 +13,14 @@ from crossfeed.planner.expressions import normalize_call
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, Variable
 from crossfeed.planner.scope import Scope, ScopeColumn
-from crossfeed.planner.source_types import comparisons, json_numbers, list_functions, nesting, numerics
+from crossfeed.planner.source_types import (
+    comparisons,
+    json_numbers,
+    list_functions,
+    nesting,
+    numerics,
+    variants,
+)
 from crossfeed.planner.source_types.comparisons import BINARY_COLLATION, build_keys, convert_to_common_type
 from crossfeed.planner.source_types.padding import add_padding, resolve_char_type, strip_padding
 from crossfeed.planner.source_types.terms import (
@@ -69,6 +76,7 @@ class ExpressionRewriter:
         self.unread_variables: set[Variable] | None = None
         self.digests: dict[Scalar, Variable] = {}
         self._sandbox = sandbox
+        self._may_have_variant = False
         self.has_source_types = False
         self.has_order_dependence = False
 
@@ -89,6 +97,9 @@ class ExpressionRewriter:
                 operands.append(self._rewrite_lambda(child, name, operands[:1], builder))
             else:
                 operands.append(self.rewrite_expression(child, scope))
+        self._may_have_variant |= variants.mentions_variant(node)
+        if self._may_have_variant:
+            operands = variants.guard_json_operands(builder, node, operands)
         if not any(term.source_type or term.reads_json for term in operands):
             return Term(replace_operands(node, operands), is_varchar=_returns_varchar(name, operands))
         self.has_source_types = True

@@ -17,6 +17,7 @@ from crossfeed.model.schema import Column
 from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.equalities import list_correlations, list_equalities, list_key_matches
 from crossfeed.serving.planning.grouping import GroupPusher
+from crossfeed.serving.planning.having import list_key_conditions
 from crossfeed.serving.planning.normalization import QueryNormalizer, list_clock_nodes
 from crossfeed.serving.planning.plan import (
     PLACEHOLDER_PREFIX,
@@ -280,6 +281,8 @@ class QueryPlanner:
                     select, source, self._get_number(source.table) if has_join_step else None
                 )
             return
+        for source in sources:
+            source.conditions += list_key_conditions(select, source)
         # A source with conditions is likely to be small, and its keys then reduce the others.
         sources.sort(key=lambda source: not source.conditions)
         own_conditions = [(source.view_name, list(source.conditions)) for source in sources]

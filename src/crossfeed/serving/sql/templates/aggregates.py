@@ -40,6 +40,7 @@ _NOT_FINITE_ERROR = build_error("a statistic of floats is infinite or NaN", "220
 # PostgreSQL fails if a running sum overflows, and for `avg` also a sum of squares. Within these, neither can.
 _SUMMAND_LIMITS = {"sum": "1e290", "avg": "1e140"}
 _INT8_BASE = 3_037_000_500  # The square root of 2**63, rounded up: a product of two digits is an int8.
+_MAX_SQUARED_PRECISION = 14  # The squares of 10**10 such values fit `MAX_PRECISION`.
 _MAX_SUM_SCALE = 59
 _SUM_SCALE_ERROR = build_error(f"a sum of values with over {_MAX_SUM_SCALE} decimal places is not supported")
 
@@ -197,8 +198,7 @@ def _translate_exact_variance(call: Call, value: Expression) -> str | None:
 def _sum_squares(call: Call, value: Expression) -> Expression | None:
     """Three squares of an int8 can overflow 128 bits, so it is split into two digits of `_INT8_BASE`."""
     if value.type is not INT8:
-        number = convert_to_numeric(value)
-        return _translate_exact_sum(call, translate_product(call, number, number))
+        return _sum_numeric_squares(call, convert_to_numeric(value))
     high, low = f"({value.sql} // {_INT8_BASE})", f"({value.sql} % {_INT8_BASE})"
     factors = {f"{high} * {high}": _INT8_BASE**2, f"{high} * {low}": 2 * _INT8_BASE, f"{low} * {low}": 1}
     terms = [
@@ -206,6 +206,27 @@ def _sum_squares(call: Call, value: Expression) -> Expression | None:
         for sql, factor in factors.items()
     ]
     return Expression(functools.reduce("numeric_add({}, {})".format, terms), NUMERIC)
+
+
+def _sum_numeric_squares(call: Call, value: Expression) -> Expression | None:
+    """The squares that could overflow a sum of DECIMALs are added apart, as integers of any size."""
+    square = translate_product(call, value, value)
+    if not (square.precision and value.precision) or value.precision <= _MAX_SQUARED_PRECISION:
+        return _translate_exact_sum(call, square)
+    is_large = f"abs({value.sql}) >= {10 ** (_MAX_SQUARED_PRECISION - value.scale)}"
+    small = build_decimal(
+        f"CASE WHEN {is_large} THEN 0 ELSE {value.sql} END", value.precision, value.scale, value.scale_sql
+    )
+    if not (small_sum := _translate_exact_sum(call, translate_product(call, small, small))):
+        return None
+    digits = f"numeric_input(replace(CAST({value.sql} AS VARCHAR), '.', ''))"
+    large_sum = get_clauses(call).build_call(
+        "sum", f"CASE WHEN {is_large} THEN CAST(numeric_multiply({digits}, {digits}) AS BIGNUM) END"
+    )
+    unit = Decimal(10) ** -square.scale
+    scaled_sum = f"numeric_multiply(coalesce(CAST({large_sum} AS VARCHAR), '0'), '{unit:f}')"
+    sql = f"numeric_add({format_text(small_sum)}, numeric_trunc({scaled_sum}, {small_sum.display_scale_sql}))"
+    return Expression(sql, NUMERIC)
 
 
 @TEMPLATES.register("sum(interval)", "avg(interval)")
