@@ -1,23 +1,27 @@
-# ROW-35: the restore of one MongoDB shard could go unnoticed (fixed for recent changes)
+# ROW-35: the restore of one MongoDB shard could go unnoticed
 
 The author of the list of promises found it in the manual. Capture proved a history by its last event, and a restored shard that did not have that event
 passed.
 
-The resume token now counts the stream's events in a window: about the last 100,000, within 300 s of the newest. Each session counts them again in
-the oplogs, and fewer is a gap. A restore or forced failover ends the cursor and removes the end of a shard's oplog, so it is detected if that shard had
-an event in the window. Restarts and elections keep every majority-committed event, so they cause no repair.
+The first fix counted the last 100,000 events, within 300 s, and counted them again at a session's start. It missed a shard with no event in that window, and
+[made failovers slow](mongodb-session-start-rereads-oplog.md).
 
-Cost: [after a change of a shard's primary](mongodb-session-start-rereads-oplog.md), a session's start reads the window again (only the events' tokens are sent).
+Heartbeats write to every shard, so a restored one has a hole in its oplog whether it is quiet or not. A mongos shows no no-ops, but `explain` of a change stream reports
+the examined entries of each shard. A shard with a new primary must now have an entry in the last 5 s that the stream had passed, and the events of those 5 s are
+counted again. `shard_continuity.py` has the argument. It needs no new privilege.
 
-Open: a shard whose last captured event precedes the window, or that has had none since the backfill. A proof needs
-each shard's last event, or the knowledge that no shard has restarted:
-
-| Option | Why not |
+| Other option | Why not |
 |---|---|
-| The last event of each shard | Events do not name their shard. Deriving it from the shard key needs `config.chunks` as of the event, a new privilege |
-| A repair whenever a shard's process id has changed | Every election and restart of any shard would compare every collection |
-| A repair unless `explain` attributes an event of the window to each shard | One quiet shard would make every election, and every restart of capture, compare every collection |
-| A window since the backfill | Each session would start by reading the whole oplog |
+| Election terms, rollback ids, optimes | A mongos strips each shard's reply to `ok`. A restore from a backup of the current term also gives the term that a restart gives |
+| `$collStats`, `$shardedDataDistribution` | Counts and sizes miss lost updates, and are not as of a position |
+| The last event of each shard | Events do not name their shard, and a shard may have had none since the backfill |
+| A repair whenever a shard's process id has changed | Every election would compare every collection |
+| One `explain` with an end time | On 8.3 a bound on `clusterTime` becomes a filter, but no `maxRecord`. A snapshot read concern is refused, and an error in the pipeline loses the statistics |
+| An interval of only the last heartbeat, with no event count | The entries that are written between the two scans would outnumber it |
 
-Tests: `test_restore_of_a_shard_that_lacks_an_earlier_change_is_a_gap` (its largest case is the expected failure),
-`test_restarts_and_elections_of_shards_under_load_are_no_gap`.
+Cost: after a change of a primary, every shard scans its backlog once to six times. An intact shard is repaired if the interval has no event of the database on it and
+a scan takes over about 5 s, or if a scan takes over 600 s. The proof assumes that a restored shard's first write is later than the interval.
+It cannot see the loss of a write that capture had not reached, such as a chunk's arrival during an outage of capture.
+
+Tests: `test_restart_of_a_shard_without_a_captured_change_is_a_gap_only_after_a_restore`, `test_restore_to_a_time_after_a_recent_heartbeat_is_a_gap`,
+`test_restore_of_a_shard_that_lacks_an_earlier_change_is_a_gap`, `test_restarts_and_elections_of_shards_under_load_are_no_gap`.

@@ -16,12 +16,12 @@ def build_reply(event_seconds):
 @pytest.mark.parametrize(
     ("replies", "expected_count"),
     [
-        ([[0, 295, 295], [320]], 3),
-        ([[0], [9], [305]], 3),
-        ([range(0, 3600, 100)], 4),
+        ([[0, 4, 4], [7]], 3),
+        ([[0], [1], [5]], 3),
+        ([range(0, 3600, 2)], 3),
     ],
 )
-def test_window_has_the_events_of_the_last_5_minutes_however_replies_divide_them(replies, expected_count):
+def test_window_has_the_events_of_the_last_5_seconds_however_replies_divide_them(replies, expected_count):
     window = EventWindow(None, [], [])
     for event_seconds in replies:
         window.record_events(build_reply(event_seconds))

@@ -17,6 +17,7 @@ from crossfeed.model.errors import ConfigError, LogGapError, TransientError
 from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.mongodb.client import Client
 from crossfeed.sources.mongodb.scalars import format_json
+from crossfeed.sources.mongodb.shard_continuity import check_shard_oplogs
 from crossfeed.sources.mongodb.sharding import fetch_primary_ids
 from crossfeed.testbed.servers import MongoServer, ShardedMongoCluster
 from crossfeed.testbed.servers.mongo_cluster import MongosServer
@@ -392,7 +393,9 @@ def test_documented_privileges_suffice(tmp_path):
             replica.reopen()
             assert_replicated(client.db, replica)
             with Client(replica.source.context) as capture_client:
-                assert len(wait_until(lambda: fetch_primary_ids(capture_client))) == 1
+                assert wait_until(lambda: fetch_primary_ids(capture_client)["shard0"])
+                interval = capture_client.fetch_head(), capture_client.fetch_head()
+                check_shard_oplogs(capture_client, ["shard0"], *interval)
             stored_id = build_source(build_url("root")).fetch_identity([]).database_id
             identity = replica.source.fetch_identity([])
             assert stored_id and identity.matches_database_id(stored_id)

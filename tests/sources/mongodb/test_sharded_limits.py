@@ -10,7 +10,7 @@ import pymongo
 import pytest
 
 from crossfeed.model.errors import LogGapError, TransientError
-from crossfeed.sources.mongodb import event_window
+from crossfeed.sources.mongodb import event_window, history
 from crossfeed.testbed.servers import MongoServer, ShardedMongoCluster
 from crossfeed.testbed.servers.mongo_cluster import MongosServer
 from tests.background import run_repeatedly
@@ -110,19 +110,7 @@ def test_restarts_and_elections_of_shards_under_load_are_no_gap(cluster, client)
         assert len(get_rows(replica)) == shipments.count_documents({})
 
 
-@pytest.mark.parametrize(
-    "later_count",
-    [
-        1,
-        1000,
-        pytest.param(
-            event_window.MAX_EVENT_COUNT + 20_000,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="events do not name their shards"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("later_count", [1, 1000, 120_000])
 def test_restore_of_a_shard_that_lacks_an_earlier_change_is_a_gap(cluster, client, tmp_path, later_count):
     shipments, shard = create_shipments(client, f"restored{later_count}"), cluster.shards[1]
     back_up_shard(shard, tmp_path / "backup")
@@ -157,19 +145,42 @@ def test_restore_of_a_shard_is_a_gap_after_the_captured_columns_have_changed(clu
             catch_up_with_retries(replica)
 
 
-@pytest.mark.parametrize(
-    "steps",
-    [
-        "",
-        "restart_shard reopen",
-        pytest.param(
-            "restart_shard",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only the oplog tells a restart from a restore"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_restart_of_a_shard_without_a_captured_change_is_a_gap_only_after_a_restore(
+    cluster, client, tmp_path, is_restored
+):
+    shipments, shard = create_shipments(client, f"quiet{is_restored:d}"), cluster.shards[1]
+    if is_restored:
+        back_up_shard(shard, tmp_path / "backup")
+    shipments.insert_one({"_id": 1})
+    with build_replica(get_url(shipments.database)) as replica:
+        replica.backfill()
+        if is_restored:
+            restore_shard(shard, tmp_path / "backup")
+            with pytest.raises(LogGapError, match="'shard1' has a new primary, whose oplog"):
+                catch_up_with_retries(replica)
+        else:
+            shard.kill()
+            shard.start()
+            catch_up_with_retries(replica)
+
+
+def test_restore_to_a_time_after_a_recent_heartbeat_is_a_gap(cluster, client, tmp_path, monkeypatch):
+    for module in (event_window, history):
+        monkeypatch.setattr(module, "INTERVAL_DURATION", 600 << 32)
+    shipments, shard = create_shipments(client, "recent"), cluster.shards[1]
+    with build_replica(get_url(shipments.database)) as replica:
+        replica.backfill()
+        back_up_shard(shard, tmp_path / "backup")
+        shipments.insert_one({"_id": 1})
+        shipments.insert_one({"_id": -1})
+        catch_up_with_retries(replica)
+        restore_shard(shard, tmp_path / "backup")
+        with pytest.raises(LogGapError, match="have 1 of the 2 changes"):
+            catch_up_with_retries(replica)
+
+
+@pytest.mark.parametrize("steps", ["", "restart_shard reopen", "restart_shard"])
 def test_session_start_does_not_read_the_oplog_between_captured_changes_again(cluster, client, steps):
     def count_scanned_documents():
         return shard.admin.command("serverStatus")["metrics"]["queryExecutor"]["scannedObjects"]
@@ -183,6 +194,9 @@ def test_session_start_does_not_read_the_oplog_between_captured_changes_again(cl
         replica.backfill()
         shipments.insert_one({"_id": -1})
         shipments.update_many({}, {"$set": {"unused": 1}})
+        if steps == "restart_shard":  # A new primary makes the session read the last interval again.
+            end_time = replica.session.fetch_head()[1] + history.INTERVAL_DURATION + (1 << 32)
+            replica.read_until(lambda: replica.checkpoint.position.offset > end_time)
         shipments.insert_one({"_id": -2})
         replica.catch_up()
         if "restart_shard" in steps:

@@ -52,6 +52,7 @@ _URL_EXAMPLE = "mongodb://user:password@host:27017/database?authSource=admin"
 
 _UNAUTHORIZED = 13
 _AUTHENTICATION_FAILED = 18
+_MAX_TIME_EXPIRED = 50
 _SNAPSHOT_TOO_OLD = 239
 _SNAPSHOT_UNAVAILABLE = 246
 _STALE_CHUNK_HISTORY = 250
@@ -64,6 +65,10 @@ _TOO_MANY_REQUESTS = 16500  # Azure Cosmos DB's code. MongoDB's own rate limiter
 
 class CommandError(TransientError):
     """The server has answered with an error that no other type describes."""
+
+
+class CommandTimeoutError(CommandError):
+    """A command has exceeded its `maxTimeMS`."""
 
 
 class SnapshotUnavailableError(TransientError):
@@ -355,7 +360,8 @@ class Client:
                 f"{self.label}: the declared fields of one change event exceed 16 MB: {reason}",
                 "Remove the largest field from the table's columns.",
             )
-        return CommandError(f"{self.label}: server error {error.code}: {reason}")
+        error_type = CommandTimeoutError if error.code == _MAX_TIME_EXPIRED else CommandError
+        return error_type(f"{self.label}: server error {error.code}: {reason}")
 
 
 class Cursor:

@@ -1,19 +1,10 @@
-"""The check that no shard has lost recent events.
+"""The counts of the stream's latest events, which `shard_continuity` compares with the oplogs.
 
-A restore or a forced failover removes the end of one shard's oplog. Events do not name their shard, so the
-last event of the merged stream says nothing of the other shards. The resume token therefore counts the events
-of a recent interval, and the next session counts them again. A restore or failover ends the stream, so there
-always is a next session.
-
-That session skips the count if each shard's primary is the process that served the stream. A process never
-removes an entry that it knows to be majority-committed: it exits instead of rolling that back.
-
-The stored count is a lower bound: the events at the interval's first and last time may be counted in part.
+The stored count is a lower bound: the events at the last time may be counted in part.
 A count holds only for the pipeline that gave it, so the token has that too, and those of earlier sessions.
 """
 
 import zlib
-from contextlib import suppress
 from typing import Any
 
 import bson
@@ -25,12 +16,9 @@ from numpy.typing import NDArray
 from crossfeed.model.errors import LogGapError
 from crossfeed.sources.mongodb.client import Client, Cursor, format_cluster_time, to_timestamp
 from crossfeed.sources.mongodb.raw_bson import RawValues
+from crossfeed.sources.mongodb.shard_continuity import INTERVAL_DURATION
 
-# These bound the time for which a session's start reads the oplog again.
-MAX_EVENT_COUNT = 100_000
-_MAX_DURATION = 300 << 32
-_SEGMENT_COUNT = 30
-_SEGMENT_DURATION = _MAX_DURATION // _SEGMENT_COUNT
+_SEGMENT_DURATION = 1 << 32
 
 
 class EventCounts(msgspec.Struct, frozen=True):
@@ -64,38 +52,27 @@ class EventWindow:
         *earlier, current = self.counts
         segments, end_time = list(current.segments), int(times[-1])
         while len(times):  # One reply of a backlog can span any time.
-            if (
-                not segments
-                or segments[-1][1] >= MAX_EVENT_COUNT / _SEGMENT_COUNT
-                or int(times[0]) >= segments[-1][0] + _SEGMENT_DURATION
-            ):
+            if not segments or int(times[0]) >= segments[-1][0] + _SEGMENT_DURATION:
                 segments.append((int(times[0]), 0))
             start_time, count = segments[-1]
             added_count = int(times.searchsorted(np.uint64(start_time + _SEGMENT_DURATION)))
             segments[-1], times = (start_time, count + added_count), times[added_count:]
         self.counts = _drop_old_segments([*earlier, EventCounts(current.stages, segments, end_time)])
 
-    def check_log(self, options: dict[str, Any]) -> None:
-        """Raise `LogGapError` if the stream with `options` now has fewer events than were counted."""
+    def check_log(self, options: dict[str, Any], min_time: int) -> None:
+        """Raise `LogGapError` if the stream with `options` has lost a counted event since `min_time`."""
         for counts in self.counts:
-            self._check_counts(options, counts)
-
-    def _check_counts(self, options: dict[str, Any], counts: EventCounts) -> None:
-        segments = counts.segments
-        for index, (start_time, _) in enumerate(segments):
-            expected_count = sum(count for _, count in segments[index:])
-            found_count = None
-            with suppress(LogGapError):  # An oplog has rolled over `start_time`.
-                found_count = self._count_events(options, counts, start_time, expected_count)
-            if found_count is None:
+            segments = [item for item in counts.segments if item[0] + _SEGMENT_DURATION > min_time]
+            if not segments:
                 continue
+            start_time, expected_count = segments[0][0], sum(count for _, count in segments)
+            found_count = self._count_events(options, counts, start_time, expected_count)
             if found_count < expected_count:
                 raise LogGapError(
                     f"{self._client.label}: the oplogs have {found_count} of the {expected_count} changes "
                     f"captured since {format_cluster_time(start_time)}, so a shard was restored from a "
                     "backup, forced to fail over, or removed"
                 )
-            return
 
     def _count_events(
         self, options: dict[str, Any], counts: EventCounts, start_time: int, max_count: int
@@ -119,19 +96,13 @@ class EventWindow:
 
 
 def _drop_old_segments(all_counts: list[EventCounts]) -> list[EventCounts]:
-    """Keep the last segment, and those before it that are within the window's limits."""
-    kept: list[EventCounts] = []
-    later_count, min_time = 0, all_counts[-1].end_time - _MAX_DURATION - _SEGMENT_DURATION
-    for counts in reversed(all_counts):
-        segments: list[tuple[int, int]] = []
-        for start_time, count in reversed(counts.segments):
-            if later_count and (later_count >= MAX_EVENT_COUNT or start_time < min_time):
-                break
-            segments.insert(0, (start_time, count))
-            later_count += count
-        if segments:
-            kept.insert(0, msgspec.structs.replace(counts, segments=segments))
-    return kept
+    """Keep the segments that can have an event within `INTERVAL_DURATION` of the last one."""
+    min_time = all_counts[-1].end_time - INTERVAL_DURATION - _SEGMENT_DURATION
+    return [
+        msgspec.structs.replace(counts, segments=segments)
+        for counts in all_counts
+        if (segments := [item for item in counts.segments if item[0] > min_time])
+    ]
 
 
 def _read_times(documents: RawValues) -> NDArray[np.uint64]:

@@ -28,6 +28,7 @@ from crossfeed.sources.mongodb.decoder import DdlEvent
 from crossfeed.sources.mongodb.event_window import EventCounts
 from crossfeed.sources.mongodb.layout import CollectionLayout
 from crossfeed.sources.mongodb.pipeline import UNKNOWN_SHARD_KEY_OPERATION
+from crossfeed.sources.mongodb.shard_continuity import INTERVAL_DURATION
 
 _URL_HINT = "Check that the URL names the same replica set as before."
 
@@ -50,8 +51,9 @@ class ResumeToken(msgspec.Struct, frozen=True):
     primary_id: bytes = b""
     unresolved_tables: list[str] = []
     event_counts: list[EventCounts] = []
-    shard_primary_ids: list[str] = []
     shard_names: list[str] = []
+    primary_ids_by_shard: dict[str, str] = {}
+    continuity_interval: tuple[int, int] | None = None
 
 
 class History:
@@ -63,7 +65,8 @@ class History:
     Attributes:
         replay_time: If set, the log must be read from this time, and have no event up to the checkpoint.
         event_counts: The log's `EventWindow.counts`, in a sharded cluster.
-        shard_primary_ids: The processes that are known to have those events.
+        shard_primary_ids: By shard name, the process that is known to have those events.
+        continuity_interval: The first and last time of the interval in `shard_continuity`.
         table_gaps: The `LogBatch.table_gaps` of the events that were applied. The log clears it.
     """
 
@@ -99,10 +102,14 @@ class History:
         }
         self.replay_time: int | None = None
         self.event_counts = stored.event_counts
-        self.shard_primary_ids = stored.shard_primary_ids
+        self.shard_primary_ids = stored.primary_ids_by_shard
+        self.continuity_interval = stored.continuity_interval
         client.shard_names.update(stored.shard_names)
         if request.checkpoint:
             self._check_server(stored, head)
+            if client.is_sharded and not self.continuity_interval:  # An earlier release stored none.
+                position_time = request.checkpoint.position.offset
+                self.continuity_interval = (position_time - INTERVAL_DURATION, position_time + 1)
         self._tables_digest = hashlib.sha256(msgspec.msgpack.encode(request.tables)).digest()[:8]
         # A backfill reads writes from before `head` that had no captured event. So may a lookup, if the
         # tables or their predicates have changed.
@@ -123,8 +130,9 @@ class History:
                 self._primary_id,
                 sorted(unresolved_tables),
                 self.event_counts,
-                self.shard_primary_ids,
                 sorted(self._client.shard_names),
+                self.shard_primary_ids,
+                self.continuity_interval,
             )
         )
 
@@ -137,6 +145,14 @@ class History:
         """Both were read before the stream's last reply, so they precede any restore or forced failover."""
         self._config_version = config_version or self._config_version
         self._process_ids = process_ids
+
+    def advance_interval(self, position_time: int, stream_time: int) -> None:
+        """Set `continuity_interval`. `CommitBarrier` sent a heartbeat between the two times."""
+        start_time, end_time = self.continuity_interval or (0, 0)
+        end_time = max(end_time, stream_time + 1)
+        # No event counts the writes that a backfill has read from before `_min_event_time`.
+        start_time = max(start_time, end_time - INTERVAL_DURATION, self._min_event_time)
+        self.continuity_interval = (min(start_time, position_time), end_time)
 
     def apply_ddl(self, event: DdlEvent) -> str | None:
         """Return the name of the table that `event` empties, if any."""

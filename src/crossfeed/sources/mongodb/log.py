@@ -32,6 +32,7 @@ from crossfeed.sources.mongodb.layout import CollectionLayout
 from crossfeed.sources.mongodb.pending_reads import PendingReads
 from crossfeed.sources.mongodb.pipeline import build_pipeline
 from crossfeed.sources.mongodb.raw_bson import RawValues
+from crossfeed.sources.mongodb.shard_continuity import check_shard_oplogs, list_changed_shards
 from crossfeed.sources.mongodb.sharding import CommitBarrier
 from crossfeed.sources.mongodb.stream import ChangeStream
 
@@ -94,9 +95,11 @@ class LogReader:
         stages = build_pipeline(list(layouts.values()), client.database_name)
         self._stream = ChangeStream(client, options, stages, self._stream_time)
         self._window = EventWindow(client, stages, history.event_counts) if client.is_sharded else None
-        primary_ids = self._stream.shard_primary_ids
-        if self._window and not (primary_ids and primary_ids == history.shard_primary_ids):
-            self._window.check_log(options)
+        if self._window and (interval := history.continuity_interval):
+            stored_ids, primary_ids = history.shard_primary_ids, self._stream.shard_primary_ids
+            if shard_names := list_changed_shards(stored_ids, primary_ids):
+                check_shard_oplogs(client, shard_names, *interval)
+                self._window.check_log(options, interval[0])
 
     def close(self) -> None:
         self._stream.close()
@@ -174,6 +177,8 @@ class LogReader:
             changes[name] = concatenate_changes([changes[name], upsert]) if name in changes else upsert
         if not resolution.allows_checkpoint:
             return LogBatch(changes, None)
+        if self._barrier:
+            self._history.advance_interval(end_time, self._stream_time)
         position = Position(self._generation, end_time, format_cluster_time(end_time))
         checkpoint = Checkpoint(position, self._history.encode_resume_token(resolution.table_errors))
         return LogBatch(changes, checkpoint, table_errors=resolution.table_errors)

@@ -68,16 +68,14 @@ def fetch_cluster_id(client: Client) -> str:
     return str(entries[0]["clusterId"]) if entries else ""
 
 
-def fetch_primary_ids(client: Client) -> list[str]:
-    """Return the process id of every shard's primary, or nothing if one is unknown.
+def fetch_primary_ids(client: Client) -> dict[str, str]:
+    """Return the process id of each shard's primary, by shard name. An unknown id is empty.
 
     Each router keeps a `hello` waiting on each member. It names the process id, and a server with another
     id answers at once.
     """
     shards = client.read_documents({"aggregate": 1, "pipeline": _PROCESS_PIPELINE, "cursor": {}}, "admin")
-    if any(len(shard["ids"]) != 1 for shard in shards):
-        return []
-    return sorted(str(shard["ids"][0]) for shard in shards)
+    return {shard["_id"]: str(shard["ids"][0]) if len(shard["ids"]) == 1 else "" for shard in shards}
 
 
 def list_committing_transactions(client: Client) -> set[bytes]:

@@ -71,7 +71,7 @@ class ChangeStream:
     Attributes:
         process_ids: Listed before a reply of the current cursor, so they precede any restore of the server.
         config_version: Read at the same time, so the cursor's server has continued its oplog in that version.
-        shard_primary_ids: The processes on which mongos has opened every cursor, or nothing if unknown.
+        shard_primary_ids: By shard, the process on which mongos has opened every cursor. Empty if unknown.
     """
 
     def __init__(
@@ -86,7 +86,7 @@ class ChangeStream:
         self._progress: deque[tuple[int, int]] = deque(maxlen=2 * _SLICE_REPLY_COUNT)  # Seconds, and events.
         self.process_ids = client.list_process_ids()
         self.config_version: int | None = None
-        self.shard_primary_ids = fetch_primary_ids(client) if client.is_sharded else []
+        self.shard_primary_ids = fetch_primary_ids(client) if client.is_sharded else {}
         self._reader = _Reader(self._open_cursor, start_time)
 
     def close(self) -> None:
@@ -123,8 +123,11 @@ class ChangeStream:
         pipeline = [{"$changeStream": options}, *self._stages]
         cursor = Cursor(self._client, {"aggregate": 1, "pipeline": pipeline, "cursor": {"batchSize": 0}})
         cursor.fetch_batch()
-        if self.shard_primary_ids and self.shard_primary_ids != fetch_primary_ids(self._client):
-            self.shard_primary_ids = []
+        if known_ids := self.shard_primary_ids:
+            for name, process_id in fetch_primary_ids(self._client).items() - known_ids.items():
+                if process_id and known_ids.get(name):  # Only a session's start can rule out a restore.
+                    raise TransientError(f"{self._client.label}: shard {name!r} has a new primary")
+                self.shard_primary_ids = self.shard_primary_ids | {name: ""}
         return cursor
 
     def _start_slices(self, batch: CursorBatch) -> None:

@@ -1,0 +1,85 @@
+"""The proof that no shard has lost a write that the checkpoint includes.
+
+A restore or a forced failover removes the end of one shard's oplog, and ends the stream. The shard's later
+entries follow every time that the stream had passed. The resume token has a recent *interval* that the stream
+had passed, in which a heartbeat wrote to every shard. So the next session needs two facts:
+
+1. Each shard has an oplog entry in the interval. It then has every entry before the interval.
+2. The interval still has all events that were captured in it. `EventWindow` counts them.
+
+A shard whose primary is the process that served the stream needs neither. A process never removes an entry
+that it knows to be majority-committed: it exits instead of rolling that back.
+
+A mongos shows no oplog, and its events do not name their shards. But `explain` runs a change stream to the
+end of each oplog, and reports for each shard the entries that it examined and the events that it returned.
+An event in the interval proves fact 1. So does a scan from the interval's start that examines more entries
+than a later scan from its end. Writes between the two scans can prevent that proof, but cannot fake it.
+"""
+
+from collections.abc import Collection, Mapping
+from typing import Any, NamedTuple
+
+from crossfeed.model.errors import LogGapError
+from crossfeed.sources.mongodb.client import Client, CommandTimeoutError, format_cluster_time, to_timestamp
+
+INTERVAL_DURATION = 5 << 32
+_ATTEMPT_COUNT = 3
+_SCAN_TIMEOUT_MS = 600_000
+_NO_EVENTS = {"ns.coll": "$"}  # No collection has this name.
+
+
+class _OplogScan(NamedTuple):
+    entry_count: int
+    event_count: int
+
+
+def list_changed_shards(stored_ids: Mapping[str, str], primary_ids: Mapping[str, str]) -> list[str]:
+    """Return the shards whose primary may differ from that in `stored_ids`, without the added ones."""
+    names = stored_ids or primary_ids
+    return [name for name in names if not stored_ids.get(name) or stored_ids[name] != primary_ids.get(name)]
+
+
+def check_shard_oplogs(client: Client, shard_names: Collection[str], start_time: int, end_time: int) -> None:
+    """Raise `LogGapError` unless each of `shard_names` has an entry from `start_time` to `end_time`."""
+    unproven_names = set(shard_names)
+    for _ in range(_ATTEMPT_COUNT):
+        scans = _scan_oplogs(client, start_time, {"clusterTime": {"$lte": to_timestamp(end_time)}})
+        # `Client.check_shard_names` reports a shard that has been removed.
+        unproven_names = {name for name in unproven_names & scans.keys() if not scans[name].event_count}
+        if unproven_names:
+            for name, later_scan in _scan_oplogs(client, end_time + 1, _NO_EVENTS).items():
+                if name in unproven_names and later_scan.entry_count < scans[name].entry_count:
+                    unproven_names.remove(name)
+        if not unproven_names:
+            return
+    raise LogGapError(
+        f"{client.label}: shard {min(unproven_names)!r} has a new primary, whose oplog shows no entry from "
+        f"{format_cluster_time(start_time)} to {format_cluster_time(end_time)}, as if a shard was restored "
+        "from a backup or forced to fail over"
+    )
+
+
+def _scan_oplogs(client: Client, start_time: int, event_filter: dict[str, Any]) -> dict[str, _OplogScan]:
+    """Scan each shard's oplog from `start_time` to its end. The result is by shard name."""
+    pipeline = [
+        {"$changeStream": {"startAtOperationTime": to_timestamp(start_time)}},
+        {"$match": event_filter},
+    ]
+    command = {"aggregate": 1, "pipeline": pipeline, "cursor": {}}
+    try:
+        with client.waits.track("the shards to scan their oplogs, after a change of a primary"):
+            reply = client.run_command(
+                {"explain": command, "verbosity": "executionStats", "maxTimeMS": _SCAN_TIMEOUT_MS}
+            )
+    except CommandTimeoutError:
+        raise LogGapError(
+            f"{client.label}: a shard has a new primary, and the scan that would rule out a restore did not "
+            f"end within {_SCAN_TIMEOUT_MS // 1000} s"
+        ) from None
+    return {
+        name: _OplogScan(
+            shard["stages"][0]["$cursor"]["executionStats"]["totalDocsExamined"],
+            shard["stages"][-1]["nReturned"],
+        )
+        for name, shard in reply["shards"].items()
+    }
