@@ -8,6 +8,7 @@ import threading
 import pytest
 from pymongo.errors import WriteError
 
+from crossfeed.sources.mongodb import pending_reads
 from tests.sources.mongodb.helpers import build_replica, get_rows, get_url, read_snapshot
 
 SCALAR_PATHS = ["n", "dest.city", "dest.geo.zone", "legs.0.hub", "legs.2.hub", "point.1", "by_id.7"]
@@ -195,18 +196,25 @@ def test_update_inside_a_field_with_an_empty_or_dotted_name_changes_no_column(da
 
 
 @pytest.mark.parametrize(
-    "has_post_images",
+    ("has_post_images", "has_snapshots"),
     [
-        False,
+        (False, True),
+        (True, True),
         pytest.param(
             True,
+            False,
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="the server's post-image keeps the old order"
             ),
         ),
     ],
 )
-def test_json_column_has_the_field_order_of_a_pipeline_update(database, has_post_images):
+def test_json_column_has_the_field_order_of_a_pipeline_update(
+    database, monkeypatch, has_post_images, has_snapshots
+):
+    if not has_snapshots:
+        expired_concern = pending_reads.build_snapshot_concern(1 << 32)
+        monkeypatch.setattr(pending_reads, "build_snapshot_concern", lambda _: expired_concern)
     database.command("collMod", "shipments", changeStreamPreAndPostImages={"enabled": has_post_images})
     padding = {"padding": "x" * 200}
     database.shipments.insert_one({"_id": 1, "meta": padding | {"a": 1, "b": 2}})

@@ -4,6 +4,9 @@ Such a document is read at the cluster time of the next checkpoint, and upserted
 change. That makes its row exact at the checkpoint, whatever came before. `updateLookup` would not: it reads
 at an unknown later time. If the server has no such snapshot, `current_reads` takes over. Until that succeeds,
 the log yields no checkpoint, and after `_MAX_HOLD_SECONDS` it yields them with an error for that table.
+
+A post-image has the right values, but a field that a pipeline update has moved keeps its old index. The
+event equals that of a `$set`, so all such documents are read too. Without a snapshot their post-images stay.
 """
 
 import logging
@@ -62,6 +65,7 @@ class PendingReads:
         # A document that has ceased to pass the predicate must be read too, to replace its row.
         self._layouts = {name: layout.remove_filter() for name, layout in layouts.items()}
         self._last_event_times: dict[str, dict[bytes, int]] = {name: {} for name in layouts}
+        self._post_image_times: dict[str, dict[bytes, int]] = {name: {} for name in layouts}
         self._last_table_times: dict[str, int] = {}
         self._current_reads: dict[str, CurrentReads] = {}
         self._unresolved_since: dict[str, float] = {}
@@ -75,6 +79,7 @@ class PendingReads:
             keys |= events.moved_keys  # The old key's row may be missing or newer.
         self._last_table_times[table_name] = last_time = int(events.cluster_times[-1])
         self._last_event_times[table_name].update(dict.fromkeys(keys, last_time))
+        self._post_image_times[table_name].update(dict.fromkeys(events.post_image_keys, last_time))
         if reads := self._current_reads.get(table_name):
             reads.add_events(events, keys)
 
@@ -84,12 +89,9 @@ class PendingReads:
             rows, is_exact = self._read_table(name, cluster_time, fetch_events)
             if rows:
                 result.upserts[name] = Changes.from_rows(rows)
+            self._post_image_times[name] = _select_later_keys(self._post_image_times[name], cluster_time)
             if is_exact:
-                # A key whose event may be later than `cluster_time` is read again at the next checkpoint.
-                keys = self._last_event_times[name]
-                self._last_event_times[name] = {
-                    key: last for key, last in keys.items() if last > cluster_time
-                }
+                self._last_event_times[name] = _select_later_keys(self._last_event_times[name], cluster_time)
                 self._unresolved_since.pop(name, None)
             elif self._unresolved_since.setdefault(name, now := time.monotonic()) + _MAX_HOLD_SECONDS > now:
                 result.allows_checkpoint = False
@@ -104,11 +106,14 @@ class PendingReads:
         self, name: str, cluster_time: int, fetch_events: FetchEvents
     ) -> tuple[pa.Table | None, bool]:
         """Return rows as of `cluster_time`, and whether the table needs no others."""
-        if not (keys := self._last_event_times[name]):
+        keys = self._last_event_times[name]
+        if not (all_keys := keys | self._post_image_times[name]):
             return None, True
         try:
-            rows = self._read_rows(name, keys, build_snapshot_concern(cluster_time))
+            rows = self._read_rows(name, all_keys, build_snapshot_concern(cluster_time))
         except SnapshotUnavailableError as error:
+            if not keys:
+                return None, True
             if reads := self._current_reads.get(name):
                 proven_rows = reads.take_rows(cluster_time, lambda: self.last_ddl_time, fetch_events)
                 return proven_rows, not reads.list_due_keys(cluster_time)
@@ -125,7 +130,7 @@ class PendingReads:
             )
             return None, False
         except DataError:
-            self._read_rows(name, keys, {"level": "majority"})  # Raises unless corrected since.
+            self._read_rows(name, all_keys, {"level": "majority"})  # Raises unless corrected since.
             return None, False
         self._current_reads.pop(name, None)
         return rows, True
@@ -139,3 +144,8 @@ class PendingReads:
             find_rows(self._client, layout, {"filter": query, "readConcern": read_concern})
             for query in filters
         )
+
+
+def _select_later_keys(event_times: Mapping[bytes, int], cluster_time: int) -> dict[bytes, int]:
+    """A key whose event may be later than `cluster_time` is read again at the next checkpoint."""
+    return {key: event_time for key, event_time in event_times.items() if event_time > cluster_time}

@@ -3,7 +3,7 @@
 Every output event has the resume token `_id` and the cluster time `t`. A row event also has the table's
 index `c`, the document's `_id` as `k`, and at most one of these; with none, it is a delete:
 
-- `d`: the whole document's needed fields.
+- `d`: the whole document's needed fields. `p` is set too if they are from an update's post-image.
 - `u`: for each assigned or removed `PathNode`, its index in `CollectionLayout.nodes` and its new value.
 - `x`: the event does not determine the new values.
 
@@ -127,7 +127,7 @@ def _is_shard_key_unknown(shard_key: ShardKey) -> Expression:
 def _build_row_event(layout: CollectionLayout, header: dict[str, Any]) -> Expression:
     complete = header | {"d": _select_children("$fullDocument", layout.root)}
     assignments = {str(index): _build_assignment(node) for index, node in enumerate(layout.nodes)}
-    undetermined = {"$cond": [_is_document("$fullDocument"), complete, header | {"x": True}]}
+    undetermined = {"$cond": [_is_document("$fullDocument"), complete | {"p": True}, header | {"x": True}]}
     is_undetermined = _is_undetermined([node.path for node in layout.nodes], layout.json_paths)
     update = {"$cond": [is_undetermined, undetermined, header | {"u": assignments}]}
     branches = [
