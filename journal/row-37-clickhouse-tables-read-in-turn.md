@@ -3,15 +3,26 @@
 The author of the list of promises found it in the manual. A write to a parent and then to its child, between the reads of
 the two tables, gave a version with only the child.
 
-A poll now reads the tables in a cycle until every other table is unchanged after the last change. Cost: up to one more scan
-of each table after a change.
+A poll reads the tables in a cycle until every other table is unchanged after the last change. Under continuous writes that never ends, and the first
+fix then published its last reads.
 
-Open: tables that change during each of four passes. ClickHouse has no snapshot across tables outside its experimental
-transactions, and one query takes its tables' snapshots in turn too. Cycling without a bound would stop every view of a source
-with two busy tables, also those that read only one, so the poll then ends with its last reads.
-An error for only the tables that kept changing fails the same way: under steady inserts no view of them would ever get a version.
+The server takes snapshots while it analyzes a query, before any scan. So from the third pass, one query has each changing table's digest and then its diff, and
+only writes during that analysis matter. After five passes, each unproven pair of tables gets an error that holds only the views which read both.
+With two tables of 100,000 rows and 12 to 33 inserts a second, on an overloaded machine, 35 of 36 polls were proven, one was held, and none was wrong.
 
-Test: `test_poll_has_table_states_that_coexisted`, whose last case is an expected failure.
+| Other option | Why not |
+|---|---|
+| Compare `total_rows`, `total_bytes` and the mutation count of `system.tables` around the snapshots, and fail before any scan | Built first. It missed a finished mutation and a lightweight `UPDATE` |
+| Cycle without a bound, or give each busy table an error | It stops the views that read only one of them |
+| Transactions | They are experimental, and need Keeper and a server setting |
+
+The same load showed that a busy `Memory` table ended the session, because the two scans of its diff have separate snapshots. That is now an error of that table, until a read succeeds.
+
+Cost: up to five passes of three scans for a busy table. A view of two tables that are never quiet for some milliseconds is `stale`.
+
+Tests: `test_poll_has_table_states_that_coexisted`, `test_combined_diff_detects_writes_between_its_snapshots`,
+`test_states_that_may_not_have_coexisted_are_an_error_of_only_their_pair`, `test_error_of_a_table_pair_holds_only_a_view_that_reads_both`,
+`test_write_between_the_scans_of_a_memory_table_is_an_error_of_only_that_table`.
 
 The tester of the connector fixes found that two busy tables made every poll store the whole index (200 MB in 50 s for a million rows each), because a
 table's second change in a poll forced a snapshot. The steps are now combined into one update. Test: `test_tables_that_change_in_every_pass_store_only_an_update`.

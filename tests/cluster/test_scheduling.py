@@ -1,13 +1,19 @@
 import time
 
+import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
+from crossfeed.cluster.capture.retention import register_table_events
 from crossfeed.cluster.coordinator.scheduling import STEP_SIZE_PER_RANGE, Scheduler
 from crossfeed.cluster.coordinator.segment_cache import SegmentCache
+from crossfeed.model.changes import Changes
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.stored_view import StoredView
+from crossfeed.sources.base import list_pair_keys
+from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.records import CaptureRecord, Cursor, ViewDefinition, ViewRecord
-from crossfeed.storage.segments import Stream
+from crossfeed.storage.segments import Stream, write_segment
 from tests.planner.catalog import plan_sql
 
 
@@ -27,3 +33,32 @@ def test_time_from_a_clock_that_was_ahead_does_not_hide_later_lag(cursor_offset_
 
     expected_time = cursor_time if is_kept else reported_time
     assert {cursor.complete_at for cursor in schedule.record.cursors} == {expected_time}
+
+
+@pytest.mark.parametrize("is_joined", [False, True])
+def test_error_of_a_table_pair_holds_only_a_view_that_reads_both(tmp_path, is_joined):
+    sql = "SELECT order_id FROM erp.orders" + " JOIN erp.billing.invoices USING (order_id)" * is_joined
+    definition, store = ViewDefinition("view", 1, "", (), plan_sql(sql)), LocalObjectStore(tmp_path)
+    (shard_id,) = definition.get_tables_by_shard()
+    log = replace(Stream("log").assign_writer(1), next_sequence=2)
+    changes = {"orders": Changes.from_rows(pa.table({"order_id": [1]}))}
+    for sequence in range(2):
+        write_segment(store, log.get_name(sequence), changes, Position(1, 2 + sequence))
+    errors = dict.fromkeys(list_pair_keys(["orders", "billing.invoices"]), "cause")
+    held = register_table_events(
+        CaptureRecord(1, log, Stream("state"), Checkpoint(Position(1, 3))),
+        Checkpoint(Position(1, 2)),
+        {},
+        errors,
+    )
+    assert bool(Scheduler(definition, {shard_id: held}, SegmentCache(store)).find_table_error()) == is_joined
+
+    corrected = register_table_events(held, Checkpoint(Position(1, 3)), {}, {})
+    view = StoredView.from_flat_relation("view", 1, definition.plan.columns)
+    record = ViewRecord(
+        "view", 1, 1, view, version=1, cursors=(Cursor(shard_id, 0, Position(1, 1), "", 1.0),)
+    )
+    schedule = Scheduler(definition, {shard_id: corrected}, SegmentCache(store)).create_schedule(
+        record, 1, False
+    )
+    assert schedule.record.cursors[0].position.offset == 2 + is_joined

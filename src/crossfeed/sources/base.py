@@ -39,8 +39,9 @@ network. After any error the caller closes the session, and opens another at the
 with no checkpoint in order to repair a gap.
 """
 
+import itertools
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
@@ -72,6 +73,11 @@ def limit_chunk_row_count(row_count: int, row_size: float) -> int:
     return max(1, min(row_count, int(CHUNK_BYTE_COUNT / max(row_size, 1))))
 
 
+def list_pair_keys(table_names: Iterable[str]) -> set[str]:
+    """Return the key in `LogBatch.table_errors` of each pair of different `table_names`."""
+    return set(map("\0".join, itertools.combinations(sorted(set(table_names)), 2)))
+
+
 @dataclass(frozen=True)
 class StateUpdate:
     """Connector state that is too large for a resume token, such as Valkey's copy of its keys.
@@ -98,6 +104,7 @@ class LogBatch:
             offset must rise. The log goes on, and only these tables are repaired.
         table_errors: By table name, why it has no valid contents at `checkpoint`. Only its views wait. Its
             changes are complete again at the first checkpoint without an error, so it needs no repair.
+            A key from `list_pair_keys` holds only the views that read both of its tables.
     """
 
     changes: dict[str, Changes]

@@ -8,6 +8,7 @@ from crossfeed.model.cell_errors import CellError
 from crossfeed.model.errors import DataError
 from crossfeed.model.predicates import Comparison
 from crossfeed.model.types import normalize_type
+from crossfeed.sources.clickhouse.session import ClickHouseSession
 from tests.sources.checksum_checks import assert_nothing_is_fetched, read_table
 from tests.sources.replica import Replica, describe_with_errors
 
@@ -67,7 +68,7 @@ OTHER_CASES = [
 ]
 
 
-def check_round_trip(database, cases):
+def check_round_trip(database, cases, table_names=("rates",)):
     """Send each value by backfill and by a poll, then delete the rows, which empties their bucket."""
     columns = ", ".join(f"v{index} {case[0]}" for index, case in enumerate(cases))
     literals = ", ".join(case[1] for case in cases)
@@ -75,7 +76,7 @@ def check_round_trip(database, cases):
         f"CREATE TABLE rates (id Int8, {columns}) ENGINE MergeTree ORDER BY id",
         f"INSERT INTO rates VALUES (1, {literals})",
     )
-    with database.follow() as replica:
+    with database.follow(table_names) as replica:
         assert [c.type for c in replica.tables["rates"].columns[1:]] == [normalize_type(c[2]) for c in cases]
         database.execute(f"INSERT INTO rates VALUES (2, {literals})")
         replica.catch_up()
@@ -89,6 +90,16 @@ def check_round_trip(database, cases):
 
 def test_backfill_and_poll_decode_identically(database):
     check_round_trip(database, SCALAR_CASES + OTHER_CASES)
+
+
+def test_combined_diff_decodes_like_a_backfill(database, monkeypatch):
+    def read_all_tables(session, poll):
+        return session._read_group(list(session._tables), poll)
+
+    monkeypatch.setattr(ClickHouseSession, "_read_changes", read_all_tables)
+    database.create_rates(1, name="zones")
+    nulls = [(f"Nullable({case[0]})", "NULL", case[2], None) for case in SCALAR_CASES]
+    check_round_trip(database, SCALAR_CASES + OTHER_CASES + nulls, ["zones", "rates"])
 
 
 def test_nullable_values(database):

@@ -27,6 +27,7 @@ from crossfeed.engine.routing import Channel
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import LogOffset, Position
 from crossfeed.planner.access import sort_mirrors_for_load
+from crossfeed.sources.base import list_pair_keys
 from crossfeed.storage.records import (
     Backfill,
     CaptureRecord,
@@ -143,12 +144,16 @@ class Scheduler:
     def find_table_error(self) -> str | None:
         """Return why one of the build's tables has no valid contents at the end of its log."""
         errors = (
-            capture.table_errors.get(mirror.table.name)
+            capture.table_errors.get(key)
             for shard_id, capture in self.captures.items()
             if capture.table_errors
-            for mirror in self._definition.get_captured_mirrors(shard_id)
+            for key in self._list_error_keys(shard_id)
         )
         return next(filter(None, errors), None)
+
+    def _list_error_keys(self, shard_id: ShardId) -> list[str]:
+        names = [mirror.table.name for mirror in self._definition.get_captured_mirrors(shard_id)]
+        return [*names, *list_pair_keys(names)]
 
     def find_unfinished_logs(self, record: ViewRecord) -> list[ShardId]:
         """Return the shards that have segments after the cursors of `record`."""
@@ -392,7 +397,7 @@ class Scheduler:
             (mirror, starts[mirror.name].sequence if mirror.name in starts else 0)
             for mirror in self._definition.get_captured_mirrors(shard_id)
         ]
-        corrections = (capture.corrected_offsets.get(mirror.table.name) for mirror, _ in first_sequences)
+        corrections = map(capture.corrected_offsets.get, self._list_error_keys(shard_id))
         minimum_offset = max(filter(None, [minimum_offset, *corrections]), default=None)
         reads: list[Read] = []
         size = 0

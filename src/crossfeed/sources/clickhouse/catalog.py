@@ -34,6 +34,11 @@ class CatalogTable:
     columns: dict[str, TypeMapping]
     unsupported_columns: dict[str, str]
     type_names: dict[str, str]
+    engine: str
+
+    @property
+    def is_merge_tree(self) -> bool:
+        return self.engine.endswith("MergeTree")
 
     def check_columns(self, table: TableSchema, error_type: type[CrossfeedError]) -> None:
         """Raise `error_type` unless every column of `table` exists with its type."""
@@ -148,9 +153,8 @@ def fetch_catalog_table(client: Client, name: str) -> CatalogTable:
     sign = _SIGN_COLUMN_PATTERN.match(rows[0]["engine_full"])
     row_source = f"{'.'.join(map(quote_name, parts))} WHERE {client.server_condition}"
     row_source += f" AND {sign[1]} > 0" if sign else ""
-    return CatalogTable(
-        label, row_source, columns, unsupported_columns, {row["name"]: row["type"] for row in rows}
-    )
+    type_names = {row["name"]: row["type"] for row in rows}
+    return CatalogTable(label, row_source, columns, unsupported_columns, type_names, engine)
 
 
 def _format_name(name: str) -> tuple[str, str]:

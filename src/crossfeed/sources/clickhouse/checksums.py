@@ -11,7 +11,7 @@ from crossfeed.model.errors import DataError
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.checksums import AddRows, TableChecksums
 from crossfeed.sources.clickhouse.catalog import fetch_catalog_table
-from crossfeed.sources.clickhouse.client import Client
+from crossfeed.sources.clickhouse.client import Client, list_batches
 from crossfeed.sources.clickhouse.diff import read_batches
 from crossfeed.sources.clickhouse.queries import BUCKET, SLOT_COUNT, TableQueries
 from crossfeed.sources.clickhouse.row_hashes import hash_rows
@@ -43,7 +43,7 @@ class LiveChecksums(TableChecksums):
         queries = TableQueries(self._catalog_table, self._table)
         differs = np.zeros(len(sums), np.bool_)
         with self._client.spool_result(queries.build_diff_query(sums, self._value_names)) as result:
-            for batch, rows in read_batches(result):
+            for batch, rows in read_batches(list_batches(result)):
                 differs[batch[BUCKET].to_numpy()] = True
                 add_rows(queries.decode_rows(rows, self._table))
         return differs

@@ -21,6 +21,7 @@ from crossfeed.storage.temporary_files import open_temporary_file
 
 SERVER_ID = "concat('server ', toString(serverUUID()))"
 
+_MAX_QUERY_BYTES = 4 << 20
 _QUERY_SETTINGS = {
     # Reads ReplacingMergeTree and the other merging engines as if all parts were merged.
     "final": 1,
@@ -36,7 +37,7 @@ _QUERY_SETTINGS = {
     "read_overflow_mode_leaf": "throw",
     "use_query_cache": 0,
     "join_use_nulls": 0,
-    "max_query_size": 4 << 20,
+    "max_query_size": _MAX_QUERY_BYTES,
     "output_format_arrow_compression_method": "zstd",
     "output_format_arrow_low_cardinality_as_dictionary": 0,
     # Strings are arbitrary bytes. They are validated when they are cast to text.
@@ -118,6 +119,7 @@ class Client:
         """Download a result to a temporary file, so that a slow consumer does not hold up the server."""
         with open_temporary_file() as file:
             settings = {**_QUERY_SETTINGS, "wait_end_of_query": 1}
+            settings["max_query_size"] = max(_MAX_QUERY_BYTES, 2 * len(query.encode()))
             body = self._send_request(lambda: self._client.raw_stream(query, None, settings, "Arrow"))
             headers = cast(BaseHTTPResponse, body).headers.items()
             self._context.record_bytes(
@@ -163,6 +165,11 @@ class Client:
             if isinstance(error, ProgrammingError):
                 raise ConfigError(message, _URL_HINT) from None
             raise TransientError(message) from None
+
+
+def list_batches(result: pa.ipc.RecordBatchFileReader) -> Iterator[pa.Table]:
+    """Yield each batch of a spooled `result`."""
+    return (pa.table(result.get_batch(index)) for index in range(result.num_record_batches))
 
 
 def _parse_url(url: str, label: str) -> dict[str, Any]:

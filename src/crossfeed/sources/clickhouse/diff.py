@@ -9,7 +9,8 @@ index into one with that digest. So each poll equals the table as a single scan 
 hashes collide, even if the two scans saw different rows or a limit on the server shortened the result.
 """
 
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -20,7 +21,7 @@ from crossfeed.model.changes import Changes, build_deletes
 from crossfeed.model.errors import DataError, TransientError
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.clickhouse.catalog import fetch_catalog_table
-from crossfeed.sources.clickhouse.client import Client
+from crossfeed.sources.clickhouse.client import Client, list_batches
 from crossfeed.sources.clickhouse.queries import (
     BUCKET,
     DIGEST_CHANGE,
@@ -41,6 +42,10 @@ from crossfeed.sources.warehouse import (
 
 _BUCKET_ROW_COUNT = 64
 _DELETE_BATCH_ROW_COUNT = 100_000
+
+
+class ConcurrentWriteError(TransientError):
+    """A table has changed between the two scans of a query. No change has been yielded."""
 
 
 def find_members(values: NDArray[np.uint64], value_set: NDArray[np.uint64]) -> NDArray[np.bool_]:
@@ -69,42 +74,60 @@ class TableDiff:
             self._old_hashes = self._old_hashes + find_members(self._old_hashes, stale_hashes)
         self._old_digest = int(self._old_hashes.sum(dtype=np.uint64))
         self._bucket_count = min(SLOT_COUNT, 1 << (len(self._old_hashes) // _BUCKET_ROW_COUNT).bit_length())
-        self._catalog_table = fetch_catalog_table(client, table.name)
-        self._catalog_table.check_columns(table, DataError)
-        self._queries = TableQueries(self._catalog_table, table)
+        self.catalog_table = fetch_catalog_table(client, table.name)
+        self.catalog_table.check_columns(table, DataError)
+        self._queries = TableQueries(self.catalog_table, table)
+        self._column_names = [c.name for c in (self._key_table if self._is_new else table).value_columns]
+        self.result_names = self._queries.list_diff_names(self._column_names)
+        self.digest_query = self._queries.build_digest_query()
 
     def read_changes(self) -> Generator[Changes, None, None]:
         """Yield the deletes, then the upserts. A new table yields nothing, because backfill loads it."""
-        if self._client.fetch_table(self._queries.build_digest_query())[0][0].as_py() == self._old_digest:
+        if self._client.fetch_table(self.digest_query)[0][0].as_py() == self._old_digest:
             return
-        old_buckets = self.index.slots & np.uint16(self._bucket_count - 1)
+        with self._client.spool_result(self.build_query()) as result:
+            yield from self.apply_result(partial(list_batches, result))
+
+    def build_query(self) -> str:
+        """Return the query for the differing buckets, whose columns are `result_names`."""
         bucket_sums = np.zeros(self._bucket_count, np.uint64)
-        np.add.at(bucket_sums, old_buckets, self._old_hashes)
-        column_names = [c.name for c in (self._key_table if self._is_new else self._table).value_columns]
-        with self._client.spool_result(self._queries.build_diff_query(bucket_sums, column_names)) as result:
-            if fetch_catalog_table(self._client, self._table.name) != self._catalog_table:
-                raise TransientError(f"{self._queries.label} was altered during a poll")
-            entries, differs, digest_change = self._read_entries(result)
-            old_indexes = np.flatnonzero(differs[old_buckets])
-            old_hashes, new_hashes = self._old_hashes[old_indexes], entries[ROW_HASH].to_numpy()
-            is_added = ~find_members(new_hashes, old_hashes)
-            update = IndexUpdate(old_indexes[~find_members(old_hashes, new_hashes)], entries.filter(is_added))
-            deleted_keys = self._find_deleted_keys(entries, update)
-            index = self.index.apply_update(update)
-            if index.digest != (self._old_digest + digest_change) % 2**64:
-                raise TransientError(
+        np.add.at(bucket_sums, self._compute_old_buckets(), self._old_hashes)
+        return self._queries.build_diff_query(bucket_sums, self._column_names)
+
+    def apply_result(self, list_result: Callable[[], Iterable[pa.Table]]) -> Generator[Changes, None, None]:
+        """Like `read_changes`, for the batches of `build_query` that each call of `list_result` returns."""
+        if fetch_catalog_table(self._client, self._table.name) != self.catalog_table:
+            raise TransientError(f"{self._queries.label} was altered during a poll")
+        entries, differs, digest_change = self._read_entries(list_result())
+        old_indexes = np.flatnonzero(differs[self._compute_old_buckets()])
+        old_hashes, new_hashes = self._old_hashes[old_indexes], entries[ROW_HASH].to_numpy()
+        is_added = ~find_members(new_hashes, old_hashes)
+        update = IndexUpdate(old_indexes[~find_members(old_hashes, new_hashes)], entries.filter(is_added))
+        deleted_keys = self._find_deleted_keys(entries, update)
+        index = self.index.apply_update(update)
+        if index.digest != (self._old_digest + digest_change) % 2**64:
+            if not self.catalog_table.is_merge_tree:
+                raise ConcurrentWriteError(
                     f"{self._queries.label}: the rows of a poll do not match its checksum",
-                    "If this repeats, check that no captured ALIAS column is nondeterministic, and that "
-                    "the user's settings do not truncate results.",
+                    "If the table is written continuously, use a MergeTree engine, "
+                    "whose scans share a snapshot.",
                 )
-            for batch in deleted_keys.to_batches(_DELETE_BATCH_ROW_COUNT):
-                yield build_deletes(pa.table(batch), self._table)
-            if not self._is_new:
-                for rows in coalesce_tables(_filter_rows(result, is_added)):
-                    yield Changes.from_rows(self._queries.decode_rows(rows, self._table))
+            raise TransientError(
+                f"{self._queries.label}: the rows of a poll do not match its checksum",
+                "If this repeats, check that no captured ALIAS column is nondeterministic, and that "
+                "the user's settings do not truncate results.",
+            )
+        for batch in deleted_keys.to_batches(_DELETE_BATCH_ROW_COUNT):
+            yield build_deletes(pa.table(batch), self._table)
+        if not self._is_new:
+            for rows in coalesce_tables(_filter_rows(list_result(), is_added)):
+                yield Changes.from_rows(self._queries.decode_rows(rows, self._table))
         self.index, self.update = index, update
 
-    def _read_entries(self, result: pa.ipc.RecordBatchFileReader) -> tuple[pa.Table, NDArray[np.bool_], int]:
+    def _compute_old_buckets(self) -> NDArray[np.uint16]:
+        return self.index.slots & np.uint16(self._bucket_count - 1)
+
+    def _read_entries(self, result: Iterable[pa.Table]) -> tuple[pa.Table, NDArray[np.bool_], int]:
         """Return the index entries of the result's rows, which buckets differ, and the digest's change."""
         parts = [self.index.entries.slice(0, 0)]
         differs = np.zeros(self._bucket_count, np.bool_)
@@ -128,15 +151,14 @@ class TableDiff:
             return deleted_keys.to_arrow_table().cast(self._key_table.arrow_schema)
 
 
-def read_batches(result: pa.ipc.RecordBatchFileReader) -> Iterator[tuple[pa.Table, pa.Table]]:
+def read_batches(result: Iterable[pa.Table]) -> Iterator[tuple[pa.Table, pa.Table]]:
     """Yield each non-empty batch of a diff result, with and without the placeholders of empty buckets."""
-    for batch_index in range(result.num_record_batches):
-        batch = pa.table(result.get_batch(batch_index))
+    for batch in result:
         if batch.num_rows:
             yield batch, batch.filter(batch[IS_ROW].cast(pa.bool_()))
 
 
-def _filter_rows(result: pa.ipc.RecordBatchFileReader, is_selected: NDArray[np.bool_]) -> Iterator[pa.Table]:
+def _filter_rows(result: Iterable[pa.Table], is_selected: NDArray[np.bool_]) -> Iterator[pa.Table]:
     offset = 0
     for _, rows in read_batches(result):
         yield rows.filter(is_selected[offset : offset + rows.num_rows])

@@ -81,6 +81,17 @@ class TableQueries:
                 )
             ) AS differing_buckets ON toUInt32({SLOT} % {bucket_count}) = {BUCKET}"""
 
+    def list_diff_names(self, column_names: Iterable[str]) -> list[str]:
+        """Return the result columns of `build_diff_query`, in order."""
+        return [
+            IS_ROW,
+            SLOT,
+            ROW_HASH,
+            *(self._aliases[name] for name in column_names),
+            BUCKET,
+            DIGEST_CHANGE,
+        ]
+
     def build_chunk_query(self, slots: Iterable[int]) -> str:
         """Select every row whose slot is one of the non-empty `slots`."""
         return f"{self._build_row_query(self._mappings)} AND {SLOT} IN ({','.join(map(str, slots))})"

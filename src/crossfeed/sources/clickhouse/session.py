@@ -8,15 +8,16 @@ marked stale, which makes the next poll report their keys whatever their state, 
 
 The server has no snapshot of several tables. A table that is equal in two reads is taken to have had those
 rows in between, so the states coexisted if all other tables were read, unchanged, after the last change.
-Tables that change during every pass never allow that, so a poll ends after `_MAX_PASS_COUNT` passes.
+Tables that change during every pass never allow that. `combined_diff` then puts their two reads within
+milliseconds. If that fails too, or an engine has no snapshots, only the views that join such tables wait.
 """
 
-import itertools
 import math
 import threading
 import time
 from collections.abc import Generator, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -35,11 +36,17 @@ from crossfeed.sources.base import (
     ShardContext,
     StateUpdate,
     limit_chunk_row_count,
+    list_pair_keys,
 )
 from crossfeed.sources.clickhouse.catalog import fetch_catalog_table
 from crossfeed.sources.clickhouse.checksums import PollChecksums
 from crossfeed.sources.clickhouse.client import Client
-from crossfeed.sources.clickhouse.diff import TableDiff, find_members
+from crossfeed.sources.clickhouse.combined_diff import (
+    build_combined_query,
+    is_at_common_moment,
+    select_batches,
+)
+from crossfeed.sources.clickhouse.diff import ConcurrentWriteError, TableDiff, find_members
 from crossfeed.sources.clickhouse.queries import ROW_HASH, SLOT_COUNT, TableQueries
 from crossfeed.sources.clickhouse.state import (
     IndexUpdate,
@@ -52,7 +59,10 @@ from crossfeed.sources.warehouse import PollingSession, group_changes
 
 # Replaying an update copies the index, so their number bounds the time to open a session.
 _MAX_UPDATE_COUNT = 200
-_MAX_PASS_COUNT = 4
+_SEPARATE_PASS_COUNT = 2
+_MAX_PASS_COUNT = 5
+
+_ReadStep = Generator[tuple[str, Changes], None, bool]
 
 
 class _ResumeToken(msgspec.Struct, frozen=True):
@@ -68,12 +78,19 @@ class _ChunkDescriptor(msgspec.Struct, frozen=True):
 
 @dataclass
 class _Poll:
-    """The state of an unfinished poll, by table name."""
+    """The state of an unfinished poll, by table name.
+
+    Attributes:
+        aligned_names: The tables whose `indexes` are known to have coexisted.
+        combinable_names: The tables that have changed, and whose engines have snapshots.
+    """
 
     indexes: dict[str, RowIndex]
     stale_hashes: dict[str, NDArray[np.uint64]]
     updates: dict[str, IndexUpdate] = field(default_factory=dict)
     errors: dict[str, str] = field(default_factory=dict)
+    aligned_names: set[str] = field(default_factory=set)
+    combinable_names: set[str] = field(default_factory=set)
 
 
 class ClickHouseSession(PollingSession):
@@ -113,7 +130,7 @@ class ClickHouseSession(PollingSession):
             stale_hashes, self._stale_hashes = self._stale_hashes, {}
         poll = _Poll(dict(self._indexes), stale_hashes)
         changes = yield from group_changes(self._read_changes(poll))
-        indexes, errors = poll.indexes, poll.errors
+        indexes, errors = poll.indexes, poll.errors | _build_join_errors(self._client.label, poll)
         if indexes.keys() != self._indexes.keys():
             self._state_sizes = []
         digests = {name: index.digest for name, index in indexes.items()}
@@ -185,33 +202,39 @@ class ClickHouseSession(PollingSession):
         return Chunk(queries.decode_rows(rows, table), high_offset)
 
     def _read_changes(self, poll: _Poll) -> Iterator[tuple[str, Changes]]:
-        """Read the tables in a cycle, until all others are unchanged since the last one that had changed."""
-        unconfirmed_count = len(self._tables)
-        for table in itertools.islice(itertools.cycle(self._tables), _MAX_PASS_COUNT * len(self._tables)):
-            has_changed = yield from self._read_table(table, poll)
-            unconfirmed_count = len(self._tables) - 1 if has_changed else unconfirmed_count - 1
-            if not unconfirmed_count:
-                return
+        """Read the tables in a cycle, until all of their states have coexisted."""
+        for pass_index in range(_MAX_PASS_COUNT):
+            groups = [[table] for table in self._tables]
+            if pass_index >= _SEPARATE_PASS_COUNT:
+                # The first table of a combined diff may change at any rate.
+                tables = sorted(
+                    self._tables, key=lambda t: (t.name not in poll.updates, t.name in poll.aligned_names)
+                )
+                groups = [[table for table in tables if table.name in poll.combinable_names]]
+                groups += [[table] for table in tables if table.name not in poll.combinable_names]
+            for group in filter(None, groups):
+                yield from self._read_group(group, poll)
+                if len(poll.aligned_names) == len(self._tables):
+                    return
 
-    def _read_table(self, table: TableSchema, poll: _Poll) -> Generator[tuple[str, Changes], None, bool]:
-        """Yield the changes since `poll.indexes`, and update `poll`. Return whether there were any."""
-        stale = poll.stale_hashes.pop(table.name, np.empty(0, np.uint64))
-        diff = TableDiff(self._client, table, poll.indexes.get(table.name), stale)
-        try:
-            for changes in diff.read_changes():
-                yield table.name, changes
-        except InvalidKeyError as error:  # It precedes the table's first change.
-            if len(stale):  # A chunk waits for this poll to report its keys.
-                raise TransientError(error.message, error.hint) from None
-            poll.errors[table.name] = str(error)
-            return False
-        poll.errors.pop(table.name, None)
-        if update := diff.update:
-            if earlier := poll.updates.get(table.name):  # A stored update has one step for each table.
-                update = earlier.combine_with(update, poll.indexes[table.name].entries.num_rows)
-            poll.updates[table.name] = update
-        poll.indexes[table.name] = diff.index
-        return diff.update is not None
+    def _read_group(self, tables: list[TableSchema], poll: _Poll) -> Iterator[tuple[str, Changes]]:
+        """Yield the changes of `tables` since `poll.indexes`, and update `poll`."""
+        names, diffs = [table.name for table in tables], [self._create_diff(table, poll) for table in tables]
+        aligned_names, has_changed = set(names), False
+        if len(tables) == 1:
+            has_changed = yield from _apply_diff(names[0], diffs[0], diffs[0].read_changes(), poll)
+        else:
+            with self._client.spool_result(build_combined_query(diffs)) as result:
+                for index, (name, diff) in enumerate(zip(names, diffs, strict=True)):
+                    changes = diff.apply_result(partial(select_batches, result, index, diff.result_names))
+                    has_changed |= yield from _apply_diff(name, diff, changes, poll)
+                    if name not in poll.errors and not is_at_common_moment(result, diffs, index):
+                        aligned_names.remove(name)
+        poll.aligned_names = aligned_names if has_changed else poll.aligned_names.union(names)
+
+    def _create_diff(self, table: TableSchema, poll: _Poll) -> TableDiff:
+        stale = poll.stale_hashes.get(table.name, np.empty(0, np.uint64))
+        return TableDiff(self._client, table, poll.indexes.get(table.name), stale)
 
     def _build_state_update(self, updates: dict[str, IndexUpdate]) -> StateUpdate | None:
         if self._state_sizes:
@@ -225,6 +248,39 @@ class ClickHouseSession(PollingSession):
         data = encode_snapshot(self._indexes)
         self._state_sizes = [len(data)]
         return StateUpdate(data, is_snapshot=True)
+
+
+def _apply_diff(name: str, diff: TableDiff, changes: Iterator[Changes], poll: _Poll) -> _ReadStep:
+    """Yield the `changes` of `diff` in the table `name`, and update `poll`. Return whether it changed."""
+    has_stale_hashes = poll.stale_hashes.pop(name, None) is not None
+    try:
+        for part in changes:
+            yield name, part
+    except (InvalidKeyError, ConcurrentWriteError) as error:  # They precede the table's first change.
+        if has_stale_hashes:  # A chunk waits for this poll to report its keys.
+            raise TransientError(error.message, error.hint) from None
+        poll.errors[name] = str(error)
+        return False
+    poll.errors.pop(name, None)
+    if update := diff.update:
+        if earlier := poll.updates.get(name):  # A stored update has one step for each table.
+            update = earlier.combine_with(update, poll.indexes[name].entries.num_rows)
+        poll.updates[name] = update
+        if diff.catalog_table.is_merge_tree or diff.catalog_table.engine == "Memory":
+            poll.combinable_names.add(name)
+    poll.indexes[name] = diff.index
+    return diff.update is not None
+
+
+def _build_join_errors(label: str, poll: _Poll) -> dict[str, str]:
+    """Return the `LogBatch.table_errors` of the pairs of tables whose states may not have coexisted."""
+    constant_names = poll.aligned_names - poll.updates.keys()
+    keys = list_pair_keys(poll.indexes.keys() - constant_names) - list_pair_keys(poll.aligned_names)
+    message = (
+        f"{label}: tables of this view changed during every read, so their states may not have coexisted"
+        "\nHint: Insert in larger batches, avoid the Log engines, or declare the tables in separate sources."
+    )
+    return dict.fromkeys(sorted(keys), message)
 
 
 def _restore_indexes(label: str, request: SessionRequest) -> dict[str, RowIndex]:
