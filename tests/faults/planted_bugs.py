@@ -61,7 +61,7 @@ def plant_stale_gateway():
     update_table = BuildFollower.update_served_table
 
     async def skip_confirmation(self, metadata):
-        pass
+        return lambda views: views
 
     def update_table_slowly(self):
         result = update_table(self)

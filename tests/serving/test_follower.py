@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from unittest.mock import Mock
 
 import msgspec
 import pyarrow as pa
@@ -52,8 +53,11 @@ class Writer:
         objects.delete([name])
         objects.put(name, data[:-1] + bytes([data[-1] ^ 1]))
 
-    def commit_values(self, *values, is_corrupt=False):
+    def commit_values(self, *values, is_corrupt=False, empty_commit_count=0):
         record = self._record.value
+        for _ in range(empty_commit_count):
+            name = f"{get_view_key(record.build)}/{self._manifest.head.sequence}-manifest"
+            self._manifest = self._manifest.append_layers(self._storage.objects, name, [])
         for value in values:
             sequence = self._manifest.head.sequence
             name = f"{get_view_key(record.build)}/{sequence}"
@@ -385,3 +389,57 @@ def test_reverted_rename_by_case_serves_the_old_build_again(gateway, storage):
         assert fetch_rows(gateway, "Items") == [([2],)]
 
     follow(gateway, storage, False, scenario)
+
+
+@pytest.mark.parametrize("is_added_again", [True, False])
+def test_removed_build_is_withheld_while_its_update_is_blocked(gateway, storage, monkeypatch, is_added_again):
+    writer, other = Writer(storage, "a", 1), Writer(storage, "b", 2)
+    paused, resumed, get_object = threading.Event(), threading.Event(), storage.objects.get
+
+    def get_after_resumption(*arguments):
+        paused.set()
+        resumed.wait()
+        return get_object(*arguments)
+
+    async def scenario(follower, wait_for_state):
+        for name, item in (("a", writer), ("b", other)):
+            item.commit_values("[1]")
+            await wait_for_state(name, lambda status: status.version == 1)
+        confirm_earlier = await follower.wait_for_committed_versions(storage.metadata)
+        monkeypatch.setattr(storage.objects, "get", get_after_resumption)
+        writer.commit_values("[2]")
+        try:
+            await asyncio.to_thread(wait_until, paused.is_set)
+            builds = [("b", 2), ("a", 3)] if is_added_again else [("b", 2)]
+            definitions = tuple(ViewDefinition(*item, "", (), Plan((), ())) for item in builds)
+            OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, lambda _: Catalog(definitions, 4))
+            storage.metadata.delete(get_view_key(1))
+            confirm_snapshot = await follower.wait_for_committed_versions(storage.metadata)
+            views = gateway.database.get_latest_views()
+        finally:
+            resumed.set()
+        published = {name: state.is_published for name, state in confirm_snapshot(views).items()}
+        assert published == ({"a": False, "b": True} if is_added_again else {"b": True})
+        assert confirm_earlier(views)["a"].is_published
+
+    follow(gateway, storage, False, scenario)
+
+
+@pytest.mark.parametrize("is_exposed", [True, False])
+def test_small_view_that_is_many_commits_behind_is_loaded_again(gateway, storage, monkeypatch, is_exposed):
+    (writer := Writer(storage, "a", 1)).commit_values("[0]")
+    record = read_view_snapshot(storage.metadata).records[1]
+    follower = build_follower.BuildFollower(gateway.database, storage.objects, record, False)
+    follower.update_hidden_table()
+    if is_exposed:
+        follower.expose_hidden_table()
+    writer.commit_values("[1]", empty_commit_count=400)
+    follower.receive_record(read_view_snapshot(storage.metadata).records[1])
+    monkeypatch.setattr(storage.objects, "get", get_object := Mock(wraps=storage.objects.get))
+    if is_exposed:
+        assert follower.update_served_table()
+    else:
+        wait_until(follower.update_hidden_table)
+        follower.expose_hidden_table()
+    assert fetch_rows(gateway, "a") == [([1],)]
+    assert get_object.call_count < 140

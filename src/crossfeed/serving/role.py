@@ -69,8 +69,8 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
         await follower.run()
 
     async def confirm_version() -> SnapshotConfirmation | None:
-        await follower.wait_for_committed_versions(metadata)
-        return ceilings.cover_snapshot
+        withhold_removed_builds = await follower.wait_for_committed_versions(metadata)
+        return lambda views: ceilings.cover_snapshot(withhold_removed_builds(views))
 
     def build_report() -> GatewayReport:
         return GatewayReport(

@@ -64,6 +64,8 @@ class BuildFollower(BuildReports):
         It is not after a full load or a long catch-up, because more has been committed meanwhile.
         """
         record, is_caught_up = self.report.record, False
+        if self._replica and self._replica.is_reload_faster(record):
+            self.drop_table()
         try:
             if self._replica:
                 is_caught_up = self._replica.advance_to(record) <= _MAX_CAUGHT_UP_BYTES
@@ -97,12 +99,13 @@ class BuildFollower(BuildReports):
         if not (self._replica and self._is_exposed):
             self._report_falling_behind("its rows are being loaded")
             return False
+        is_migrated = record.stored_view.fact.name != self.served.stored_view.fact.name
         try:
             if (record.manifest, record.stored_view) == (self.served.manifest, self.served.stored_view):
                 self._database.set_status(self.build_status(record))
                 self.served, self.is_withdrawn = record, False
-            elif record.stored_view.fact.name != self.served.stored_view.fact.name:
-                # A migration has replaced all layers. Queries wait for this load instead of failing.
+            elif is_migrated or self._replica.is_reload_faster(record):
+                # A migration replaces all layers. Queries wait for this load instead of failing.
                 self.drop_table()
                 self._load_table(record)
                 self._publish_replica()

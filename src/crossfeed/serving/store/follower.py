@@ -13,6 +13,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
+from functools import partial
 from typing import TypeVar
 
 from crossfeed.cluster.compute_lock import ComputeLock
@@ -25,9 +26,10 @@ from crossfeed.serving.store.build_follower import BuildFollower
 from crossfeed.serving.store.build_reports import build_unserved_status, mark_stale
 from crossfeed.serving.store.checkpoints import get_checkpoint_name, remove_other_directories
 from crossfeed.serving.store.database import QueryDatabase, select_served_builds
+from crossfeed.serving.store.view_state import ViewState, ViewStates
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.object_store import ObjectStore
-from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot
+from crossfeed.storage.records import Catalog, ViewRecord, ViewSnapshot, read_view_snapshot
 
 ResultT = TypeVar("ResultT")
 
@@ -149,12 +151,16 @@ class Follower:
             else:
                 self.metadata_error = None
 
-    async def wait_for_committed_versions(self, metadata: MetadataStore) -> None:
+    async def wait_for_committed_versions(
+        self, metadata: MetadataStore
+    ) -> Callable[[ViewStates], ViewStates]:
         """Return once every exposed view is at or past the version that was committed at the call.
 
         No gateway serves more than is committed, so a query that follows sees all that any has served.
+        A removed build has no committed version, so the query's snapshot must pass through the result.
         """
-        records = (await self.read_committed_records(metadata)).records.values()
+        committed = await self.read_committed_records(metadata)
+        records = committed.records.values()
         ranks = [(record.name, (record.build, record.version)) for record in records if record.version]
         try:
             async with asyncio.timeout(_CONFIRMATION_TIMEOUT), self._served_changed:
@@ -165,6 +171,7 @@ class Follower:
             raise TransientError(
                 "this gateway is behind the committed version", "Use another gateway."
             ) from None
+        return partial(_withhold_removed_builds, committed.catalog)
 
     def _is_confirmed(self, name: str, committed_rank: tuple[int, int]) -> bool:
         served_rank = self._served_ranks.get(name)
@@ -296,3 +303,16 @@ class Follower:
             status = self._database.get_latest_views()[pending.name].status
             cause = f"the view is being replaced: {pending.message}"
             self._database.set_status(mark_stale(status, cause))
+
+
+def _withhold_removed_builds(catalog: Catalog, views: ViewStates) -> ViewStates:
+    """Return `views` without the builds that have left `catalog`. Their tasks may not have noticed yet."""
+    view_names = {definition.build: definition.name for definition in catalog.definitions}
+    result = {}
+    for name, state in views.items():
+        snapshot_id = state.status.snapshot_id
+        if not snapshot_id or snapshot_id.build in view_names or snapshot_id.build >= catalog.next_build:
+            result[name] = state
+        elif name in view_names.values():
+            result[name] = ViewState(build_unserved_status(name, "starting", ()), state.table)
+    return result

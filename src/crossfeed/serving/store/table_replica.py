@@ -29,6 +29,10 @@ from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.records import ViewRecord
 
 _MAX_BATCH_BYTES = 64 << 20
+_MIN_RELOAD_COMMIT_COUNT = 256
+"""Twice the manifest nodes that a load may read."""
+_LOADED_ROWS_PER_REQUEST = 10_000
+"""About how many rows a load adds in the time of one request to the object store."""
 
 
 class TableReplica:
@@ -67,6 +71,12 @@ class TableReplica:
                 self.table.apply_delta({name: RelationDelta(None, [rows])})
         if not saved:
             self._load_fact_rows(layers, prefetched)
+
+    def is_reload_faster(self, record: ViewRecord) -> bool:
+        """Return whether loading `record` beats `advance_to`, which reads each commit's node in turn."""
+        row_count = self.table.fact.row_count + sum(item.row_count for item in self.table.dimensions)
+        commit_count = record.manifest.sequence - self.record.manifest.sequence
+        return commit_count > _MIN_RELOAD_COMMIT_COUNT + row_count // _LOADED_ROWS_PER_REQUEST
 
     def advance_to(self, record: ViewRecord) -> int:
         """Return the stored size of what was applied. ObjectNotFoundError means that it was collected."""
