@@ -26,7 +26,7 @@ casts to wide types. A float is left out, since the tester then showed that `NaN
 All else is tested on the matched pairs, as in the last release. Undoing the whole fix was rejected: rates by
 currency and day stall on plain data, while what remains takes an overflow or an error cell in the computed key.
 
-Test: `tests/engine/test_unmatched_row_errors.py`, where the overflow is expected to fail. So are narrowing casts in the test above.
+Test: `tests/engine/test_unmatched_row_errors.py`.
 
 ## Regression: a table was no longer looked up
 
@@ -34,3 +34,28 @@ The same tester showed that `e.order_id = o.number AND e.time::DATE = o.day` now
 semijoin now omits the computed columns of a key (`planner/reductions.py`), so it has the rows that it had in the last release.
 
 Test: `test_table_is_looked_up_by_the_plain_part_of_its_key` in `tests/engine/test_partial_mirrors.py`.
+
+## Regression: an overflow or an error cell still blocked
+
+With `b.ref = a.ref AND b.n = a.n + 1`, an error in `a.n + 1` or in `b.n` blocked the view although no row matched `ref`. The last release
+ran on. The developer of the engine found the error cell's case by running the expected failures against that release.
+
+Fix: such an equality is no key any more. The join is ordered and placed as in the last release, and the equality stays a condition. Its two
+sides are also stored as `Join.pruning_columns`, and `engine/join_index.py` proposes only the pairs that have equal values or an error there.
+So the index drops only pairs that the condition would reject. As an error now costs no more than time, products, narrowing casts and
+`make_date` are indexed too. A cast of text is not: most rows may fail it, and each stored error costs time in every step.
+
+Rejected:
+
+- Computing the key in a wider type. An overflow that a match needs would no longer block, and error cells remain.
+- Guarding the key by `EXISTS` on the other keys. The table is then read twice, and cannot be looked up.
+- A hash join within each step, with nothing stored. Every step would read all rows of each changed key.
+
+Cost: the rows are partitioned by the other keys alone, and a table whose primary key includes the computed part is no dimension, both as in the
+last release. The first error builds a second index. Stored plans are unchanged.
+
+220 random chains with errors were compared with the last release after each of 6 steps. No rows differed. 6 steps no longer blocked, and 6 blocked
+anew. Each of those has a left join's condition that an error makes unknown, before an inner join on that side's column. By reasoning, the stage
+that stores the pruning column ends between the two, so the inner join has an unknown key, as after any stage.
+
+Test: `tests/engine/test_pruning_keys.py`.

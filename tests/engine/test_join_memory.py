@@ -194,14 +194,8 @@ def test_join_on_part_of_a_key_waits_for_the_table_with_the_rest(clauses, match_
         "b.number + 1 = a.number AND b.code = a.code",
         "b.code + 1 = a.code + 1 AND b.number = a.number - 1",
         "b.code = a.code AND b.text = substr(a.text, 1, 2)",
-        pytest.param(
-            "b.code = a.code AND abs(b.number) < 60 AND (b.number * 2)::TINYINT = a.number",
-            marks=NEEDS_PRODUCT,
-        ),
-        pytest.param(
-            "b.code = a.code AND CAST(a.number * 2 AS TINYINT) = b.number AND a.number < 60",
-            marks=NEEDS_PRODUCT,
-        ),
+        "b.code = a.code AND abs(b.number) < 60 AND (b.number * 2)::TINYINT = a.number",
+        "b.code = a.code AND CAST(a.number * 2 AS TINYINT) = b.number AND a.number < 60",
         pytest.param(
             "b.code = a.code AND b.number = a.text::BIGINT",
             marks=pytest.mark.xfail(strict=True, reason="the other key may be what protects a cast of text"),

@@ -35,10 +35,8 @@ def create_tables(order_count=1000):
             marks=UNTAKEN_BRANCH,
         ),
         pytest.param(f"WHERE coalesce(k > 0, EXISTS (FROM db.i WHERE i.day = {DAY}))", marks=UNTAKEN_BRANCH),
-        pytest.param(
-            "JOIN db.i ON i.k = o.k WHERE i.month = o.month + 1",
-            marks=pytest.mark.xfail(strict=True, reason="a sum is part of the key, and overflows"),
-        ),
+        "JOIN db.i ON i.k = o.k WHERE i.month = o.month + 1",
+        "WHERE CASE WHEN month < 13 THEN EXISTS (FROM db.i WHERE i.month = o.month + 1) END",
     ],
 )
 def test_row_without_a_match_does_not_block(clauses, order_count):

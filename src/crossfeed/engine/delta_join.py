@@ -40,8 +40,8 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, Mask, find_distinct_rows, find_members
-from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.engine.expressions import ExpressionEvaluator
+from crossfeed.engine.join_index import JoinKeys
 from crossfeed.engine.lineage import Lineage
 from crossfeed.engine.relation import AFTER_STEP, BEFORE_OR_AFTER_STEP, BEFORE_STEP, UNCHANGED
 from crossfeed.engine.tuple_evaluator import TupleEvaluator
@@ -170,14 +170,12 @@ class DeltaJoin:
     ) -> Iterable[tuple[Indexes, Tuples]]:
         """Yield batches of U joined by key alone to `right_slots`, and each result's index in those."""
         reader, left = self._reader, self._joins[right].left_input
-        keys = self._relations[right].read_columns(reader.right_names[right], right_slots)
+        keys = reader.right_indexes[right].read_keys(right_slots)
         key_ids = None
         if len(right_slots) and any(map(reader.is_selective, range(1, right + 1))):
             # The validity periods of one key have the same left tuples, which are found only once.
-            key_ids, _ = assign_group_ids_by_hash(keys)
-            first_rows = np.unique(key_ids, return_index=True)[1]
-            keys = [key.take(first_rows) for key in keys]
-        origins, left_slots = self._relations[left].probe(reader.left_names[right], keys, UNCHANGED)
+            key_ids, keys = keys.deduplicate_rows()
+        origins, left_slots = reader.left_indexes[right].probe(keys, UNCHANGED)
         indexes, tuples = self._find_unchanged_tuples(left, left_slots, right, uses_conditions)
         origins = origins[indexes]
         if key_ids is None:
@@ -222,11 +220,11 @@ class DeltaJoin:
         if tuple_count == 0:
             return tuples[0], pad_tuples(tuples)
         join, keys = self._joins[right], self._read_left_keys(tuples)
-        relation, key_names = self._relations[right], self._reader.right_names[right]
+        index = self._reader.right_indexes[right]
         is_unmatched = np.ones(tuple_count, np.bool_)
         if self._reader.is_selective(right):
             batches = []
-            for origins, slots in relation.iterate_matches(key_names, keys, states):
+            for origins, slots in index.iterate_matches(keys, states):
                 matches = [*take_tuples(tuples, origins), slots]
                 if uses_conditions:
                     origins, matches = self._apply_condition(origins, matches)
@@ -236,9 +234,9 @@ class DeltaJoin:
                 count_results(batches[-1][0])
         else:
             if max_growth is not None and right in self._reader.stage.key_inputs:
-                for origins, _ in relation.iterate_matches(key_names, keys, states):
+                for origins, _ in index.iterate_matches(keys, states):
                     count_results(origins)
-            origins, slots = relation.probe(key_names, keys, states)
+            origins, slots = index.probe(keys, states)
             keeps_all = join.kind == "left" or len(origins) == tuple_count
             if keeps_all and not (origins[1:] == origins[:-1]).any():
                 # Each tuple gives one result, so the arrays of `tuples` need no copy.
@@ -282,9 +280,9 @@ class DeltaJoin:
         assert self._lineage is not None
         return self._lineage.find_prefixes(tuples)
 
-    def _read_left_keys(self, tuples: Tuples) -> list[pa.Array]:
+    def _read_left_keys(self, tuples: Tuples) -> JoinKeys:
         left = self._joins[len(tuples)].left_input
-        return self._relations[left].read_columns(self._reader.left_names[len(tuples)], tuples[left])
+        return self._reader.left_indexes[len(tuples)].read_keys(tuples[left])
 
     def _apply_condition(self, origins: Indexes, matches: Tuples) -> tuple[Indexes, Tuples]:
         """Keep the `matches` that may satisfy the condition of their last join, and their `origins`."""
@@ -309,8 +307,7 @@ class DeltaJoin:
         if right in key_inputs or self._joins[right].condition:
             key_columns = [pa.array(tuples[index]) for index in key_inputs if index < right]
             tuples = take_tuples(tuples, find_distinct_rows(key_columns))
-        is_matched = self._relations[right].has_match(
-            self._reader.right_names[right],
+        is_matched = self._reader.right_indexes[right].has_match(
             self._read_left_keys(tuples),
             states,
             lambda rows, slots: self.evaluator.evaluate_join_condition([*take_tuples(tuples, rows), slots]),

@@ -194,12 +194,31 @@ class TupleEvaluator:
         is_kept, causes = is_active, _build_null_causes(tuples)
         for conjunct in condition.list_conjuncts():
             values, failures = self._evaluate_rows(convert_condition(conjunct), clause, tuples, is_active)
+            failures = self._substitute_pruning_causes(conjunct, tuples, failures)
             unknown = pc.coalesce(self._find_argument_causes(conjunct, tuples, input_causes), failures)
             is_true = values.fill_null(False).to_numpy(zero_copy_only=False)
             is_kept = is_kept & (is_true | get_validity(unknown) | ~is_active)
             is_active = is_active & is_kept & ~get_validity(failures)
             causes = pc.coalesce(causes, unknown)
         return is_kept, pc.if_else(is_kept, causes, None)
+
+    def _substitute_pruning_causes(
+        self, conjunct: Expression, tuples: Tuples, failures: pa.Array
+    ) -> pa.Array:
+        """The failure of an equality cannot name the side that failed, but a pruning column does."""
+        if failures.null_count == len(failures):
+            return failures
+        indexes = {argument.input_index for argument in conjunct.arguments}
+        for right, join in self._reader.joins.items():
+            if join.pruning_columns and indexes == {right, join.left_input}:
+                columns = [
+                    *(InputColumn(join.left_input, name) for name, _ in join.pruning_columns),
+                    *(InputColumn(right, name) for _, name in join.pruning_columns),
+                ]
+                causes = self._find_causes(columns, tuples, [_build_null_causes(tuples)] * len(tuples))
+                is_replaced = get_validity(failures) & get_validity(causes) & (tuples[right] >= 0)
+                failures = pc.if_else(is_replaced, causes, failures)
+        return failures
 
     def _find_argument_causes(
         self, expression: Expression, tuples: Tuples, input_causes: Sequence[pa.Array]

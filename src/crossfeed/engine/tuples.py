@@ -8,6 +8,7 @@ import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, Mask
 from crossfeed.engine.error_causes import find_error_cells, sample_cell_errors
+from crossfeed.engine.join_index import JoinIndex
 from crossfeed.engine.layout import RelationLayout
 from crossfeed.engine.relation import Relation
 from crossfeed.model.plan import Expression, InputColumn, Stage, conjoin_expressions
@@ -86,23 +87,24 @@ class TupleReader:
         self.relations = [relations[name] for name in stage.inputs]
         self.layouts = [layouts[name] for name in stage.inputs]
         self.joins = dict(enumerate(stage.joins, start=1))
-        self.left_names = {
-            right: self.layouts[join.left_input].get_stored_names(join.left_columns)
-            for right, join in self.joins.items()
-        }
-        self.right_names = {
-            right: self.layouts[right].get_stored_names(join.right_columns)
-            for right, join in self.joins.items()
-        }
+        self.left_indexes: dict[int, JoinIndex] = {}
+        self.right_indexes: dict[int, JoinIndex] = {}
+        for right, join in self.joins.items():
+            left, pairs = join.left_input, join.pruning_columns
+            self.left_indexes[right] = JoinIndex(
+                self.relations[left], self.layouts[left], join.left_columns, [name for name, _ in pairs]
+            )
+            self.right_indexes[right] = JoinIndex(
+                self.relations[right], self.layouts[right], join.right_columns, [name for _, name in pairs]
+            )
 
     def is_selective(self, right: int) -> bool:
         """Return whether an expression may reject a tuple that ends with a key match in the input `right`."""
         return self.joins[right].condition is not None or right in self.early_filters
 
     def create_indexes(self) -> None:
-        for right, join in self.joins.items():
-            self.relations[join.left_input].create_index(self.left_names[right])
-            self.relations[right].create_index(self.right_names[right])
+        for index in (*self.left_indexes.values(), *self.right_indexes.values()):
+            index.create_index()
 
     def read_column(self, column: InputColumn, tuples: Tuples) -> pa.Array:
         return self.read_columns([column], tuples)[column]

@@ -84,6 +84,9 @@ class Join(msgspec.Struct, frozen=True):
     column is NULL, and the boolean `condition` is true. There is at least one pair of key columns. The
     two columns of a pair have the same carried type, or are both signed integers. Floats compare as in
     DuckDB; all other keys compare by their bytes.
+
+    `pruning_columns` are further such pairs, but a row with an error in one matches by the keys alone.
+    They hold the operands of fallible equalities that a condition also tests, so they only save work.
     """
 
     kind: Literal["inner", "left"]
@@ -91,11 +94,23 @@ class Join(msgspec.Struct, frozen=True):
     left_columns: tuple[str, ...]
     right_columns: tuple[str, ...]
     condition: Expression | None = None
+    pruning_columns: tuple[tuple[str, str], ...] = ()
+
+    def list_left_columns(self) -> list[InputColumn]:
+        """Return the left side's key columns and pruning columns."""
+        names = [*self.left_columns, *(name for name, _ in self.pruning_columns)]
+        return [InputColumn(self.left_input, name) for name in names]
 
     def map_columns(self, convert: Callable[[InputColumn], InputColumn]) -> "Join":
         key = [convert(InputColumn(self.left_input, name)) for name in self.left_columns]
-        condition = self.condition and self.condition.map_arguments(convert)
-        return Join(self.kind, key[0].input_index, tuple(c.name for c in key), self.right_columns, condition)
+        return Join(
+            self.kind,
+            key[0].input_index,
+            tuple(column.name for column in key),
+            self.right_columns,
+            self.condition and self.condition.map_arguments(convert),
+            tuple((convert(InputColumn(self.left_input, a)).name, b) for a, b in self.pruning_columns),
+        )
 
 
 class Semijoin(msgspec.Struct, frozen=True):

@@ -57,7 +57,7 @@ def estimate_row_count(plan: Plan, relation: str, row_counts: Mapping[str, int])
 def list_used_columns(stage: Stage) -> set[InputColumn]:
     """Return the columns that `stage` reads, other than as the right key of a join."""
     expressions = [stage.filter, *(j.condition for j in stage.joins), *(o.expression for o in stage.outputs)]
-    keys = {InputColumn(join.left_input, name) for join in stage.joins for name in join.left_columns}
+    keys = {column for join in stage.joins for column in join.list_left_columns()}
     return keys.union(*(expression.arguments for expression in expressions if expression))
 
 

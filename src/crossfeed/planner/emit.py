@@ -80,6 +80,7 @@ class _Emitter:
         scalars = [row_filter, *(join.condition for join in pipeline.joins), *(value for _, value in outputs)]
         used = {variable for scalar in scalars if scalar for variable in scalar.variables}
         used.update(key for join in pipeline.joins for key in join.left_keys + join.right_keys)
+        used.update(key for join in pipeline.joins for pair in join.pruning_keys for key in pair)
         # The report of a failure names the source row.
         fallible = {v for scalar in scalars if scalar and scalar.is_fallible for v in scalar.variables}
         for index in {pipeline.input_indexes[variable] for variable in fallible}:
@@ -110,6 +111,7 @@ class _Emitter:
                 tuple(columns[key].name for key in join.left_keys),
                 tuple(columns[key].name for key in join.right_keys),
                 _build_expression(join.condition, columns) if join.condition else None,
+                tuple((columns[left].name, columns[right].name) for left, right in join.pruning_keys),
             )
             for join in pipeline.joins
         )

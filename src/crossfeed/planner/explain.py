@@ -49,6 +49,10 @@ def _format_stage(stage: Stage, plan: Plan) -> list[str]:
             f"t{join.left_input}.{_format_name(left)} = t{index}.{_format_name(right)}"
             for left, right in zip(join.left_columns, join.right_columns, strict=True)
         ]
+        conditions += [
+            f"t{join.left_input}.{_format_name(left)} = t{index}.{_format_name(right)} (or an error)"
+            for left, right in join.pruning_columns
+        ]
         conditions += [_format_expression(join.condition)] if join.condition else []
         cardinality = "" if index in stage.key_inputs else " (at most one match)"
         lines.append(

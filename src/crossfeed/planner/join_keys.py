@@ -4,23 +4,15 @@ import re
 from dataclasses import replace
 
 from crossfeed.model.types import get_carried_type
-from crossfeed.planner.expressions import TOTAL_FUNCTIONS, is_total_conversion
+from crossfeed.planner.expressions import is_total_conversion
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, cast_scalar, compose_scalar
-from crossfeed.planner.syntax import iterate_nodes
 
 _SIGNED_INTEGERS = {"TINYINT", "SMALLINT", "INTEGER", "BIGINT"}
 _TEXT_PATTERN = re.compile(r"VARCHAR|JSON|BLOB")
 _PARSER_PATTERN = re.compile(r"json|->|strptime|decode|unhex|from_", re.IGNORECASE)
-_WIDE_TYPE_PATTERN = re.compile(r"BIGINT|HUGEINT|DOUBLE|DATE|TIMESTAMP( WITH TIME ZONE|TZ)?|VARCHAR")
-# Ordinary values of these are near their limits, or are NaN.
-_UNSAFE_TYPE_PATTERN = re.compile(r"U\w*INT|TINYINT|SMALLINT|FLOAT|DOUBLE")
-_KEY_FUNCTIONS = {
-    *TOTAL_FUNCTIONS,
-    *("+", "-", "abs", "substr", "substring", "left", "right", "split_part", "translate", "unicode_lower"),
-    *("date_trunc", "date_part", "year", "quarter", "month", "week", "day", "hour"),
-    *("numeric_sort_key", "icu_sort_key"),
-}
+# `TRY` does not catch the failures of these functions, and too many of those stop a view.
+_UNCAUGHT_FAILURE_PATTERN = re.compile(r'(timezone|make_timestamptz|time_bucket|_escape)"?\(', re.IGNORECASE)
 # Two values of one of these types are equal exactly if their text forms are.
 _CANONICAL_TEXT_PATTERN = re.compile(
     r"VARCHAR|JSON|UUID|U?HUGEINT|BIGNUM|BIT|TIME(STAMP)?_(S|MS|NS)|ENUM\(.*\)"
@@ -32,14 +24,14 @@ def build_keys(left: Scalar, right: Scalar, sandbox: Sandbox) -> tuple[Scalar, S
     if not left.variables or not right.variables or left.is_collated or right.is_collated:
         return None
     if {left.type, right.type} <= _SIGNED_INTEGERS:
-        return _classify_key(left, sandbox), _classify_key(right, sandbox)
+        return _classify_key(left), _classify_key(right)
     key_type = sandbox.find_comparison_type(left.type, right.type)
     if key_type is None:
         return None
     is_carried_natively = get_carried_type(key_type) != "VARCHAR"
     if not (is_carried_natively or key_type == "INTERVAL" or _CANONICAL_TEXT_PATTERN.fullmatch(key_type)):
         return None
-    left, right = (_classify_key(_convert_key(key, key_type), sandbox) for key in (left, right))
+    left, right = (_classify_key(_convert_key(key, key_type)) for key in (left, right))
     return left, right
 
 
@@ -55,19 +47,14 @@ def may_parse_text(scalar: Scalar) -> bool:
     return scalar.is_fallible and reads_text and (has_parser or scalar.type not in ("VARCHAR", "BLOB"))
 
 
-def _classify_key(key: Scalar, sandbox: Sandbox) -> Scalar:
-    """Return `key`, with `fails_only_at_limits` if that is known of all its functions and casts."""
-    has_unsafe_type = any(_UNSAFE_TYPE_PATTERN.match(variable.type) for variable in key.variables)
-    if not key.is_fallible or has_unsafe_type or may_parse_text(key):
-        return key
-    sql = key.format_sql(lambda variable: "operand")
-    for node in iterate_nodes(sandbox.parse_query(f"SELECT {sql}")):
-        if node.get("class") == "FUNCTION" and node["function_name"].lower() not in _KEY_FUNCTIONS:
-            return key
-        is_cast = node.get("class") == "CAST" and not node["try_cast"]
-        if is_cast and not _WIDE_TYPE_PATTERN.fullmatch(node["type_expr"].get("type_name", "").upper()):
-            return key
-    return replace(key, fails_only_at_limits=True)
+def can_precompute(scalar: Scalar) -> bool:
+    """Return whether `scalar` is cheap to store for rows that may not need it, because few of them fail."""
+    has_uncaught_failure = _UNCAUGHT_FAILURE_PATTERN.search(scalar.format_sql(lambda variable: ""))
+    return not (has_uncaught_failure or may_parse_text(scalar))
+
+
+def _classify_key(key: Scalar) -> Scalar:
+    return replace(key, fails_rarely=can_precompute(key))
 
 
 def _convert_key(key: Scalar, key_type: str) -> Scalar:

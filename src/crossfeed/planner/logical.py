@@ -178,6 +178,7 @@ class EquiJoin:
     right: "LogicalNode"
     pairs: tuple[KeyPair, ...]
     conditions: tuple[Scalar, ...]
+    pruning_pairs: tuple[KeyPair, ...] = ()
 
 
 LogicalNode = Scan | Derived | Block | Filter | EquiJoin

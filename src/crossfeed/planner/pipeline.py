@@ -52,6 +52,7 @@ class PipelineJoin:
     right_keys: tuple[Variable, ...]
     condition: Scalar | None
     is_unique: bool
+    pruning_keys: tuple[tuple[Variable, Variable], ...]
 
 
 @dataclass(frozen=True, eq=False)
@@ -110,7 +111,7 @@ def build_pipeline(node: LogicalNode) -> Pipeline:
         return build_pipeline(node.source).add_filter(node.condition)
     if isinstance(node, EquiJoin):
         left, right = build_pipeline(node.left), build_pipeline(node.right)
-        return join_pipelines(node.kind, left, right, node.pairs, node.conditions)
+        return join_pipelines(node.kind, left, right, node.pairs, node.conditions, node.pruning_pairs)
     assert not isinstance(node, Block)
     pipeline = Pipeline.from_scan(node)
     if node.is_projected:
@@ -135,7 +136,12 @@ def rank_join(left: Pipeline, right: Pipeline, pairs: Sequence[KeyPair], is_sele
 
 
 def join_pipelines(
-    kind: JoinKind, left: Pipeline, right: Pipeline, pairs: Sequence[KeyPair], conditions: Sequence[Scalar]
+    kind: JoinKind,
+    left: Pipeline,
+    right: Pipeline,
+    pairs: Sequence[KeyPair],
+    conditions: Sequence[Scalar],
+    pruning_pairs: Sequence[KeyPair],
 ) -> Pipeline:
     """Return `left` joined to `right` where all `pairs` are equal and all `conditions` are true."""
     is_unique = right.is_identified_by([pair.right for pair in pairs])
@@ -146,9 +152,10 @@ def join_pipelines(
         right_indexes = _match_partitioning(right, [pair.right for pair in pairs])
         partition_indexes = right_indexes or list(range(len(pairs)))
 
+    key_count, pairs = len(pairs), [*pairs, *pruning_pairs]
     probe_pairs = _choose_probe_pairs(left, right, pairs)
     left_keys = [pair.left for pair in pairs]
-    if must_repartition or probe_pairs is None:
+    if must_repartition or probe_pairs is None or (pruning_pairs and len(probe_pairs) < len(pairs)):
         new_indexes = partition_indexes if must_repartition else None
         left, left_keys = _finish_stage(left, left_keys, new_indexes, can_replicate=False)
         probe_pairs = list(range(len(pairs)))
@@ -167,15 +174,18 @@ def join_pipelines(
     conditions = [*right.filters, *residuals, *conditions]
     join_conditions, filters = (conditions, []) if kind == "left" or residuals else ([], conditions)
     join_condition = conjoin_scalars([*_find_guards(left, join_conditions), *join_conditions])
+    keys = [(left_keys[index].variables[0], right_keys[index].variables[0]) for index in probe_pairs]
     join = PipelineJoin(
         kind,
-        tuple(left_keys[index].variables[0] for index in probe_pairs),
-        tuple(right_keys[index].variables[0] for index in probe_pairs),
+        tuple(key for key, _ in keys[:key_count]),
+        tuple(key for _, key in keys[:key_count]),
         join_condition,
         is_unique and right.is_identity_unique,
+        tuple(keys[key_count:]),
     )
 
-    equal_keys = [(a.variable, b.variable) for a, b in zip(left_keys, right_keys, strict=True) if b.variable]
+    key_pairs = zip(left_keys[:key_count], right_keys[:key_count], strict=True)
+    equal_keys = [(a.variable, b.variable) for a, b in key_pairs if b.variable]
     return Pipeline(
         inputs=left.inputs + right.inputs,
         input_indexes=left.input_indexes | dict.fromkeys(right.input_indexes, len(left.inputs)),

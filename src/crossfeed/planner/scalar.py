@@ -32,7 +32,7 @@ class Scalar:
         conjuncts: Of a conjunction that `conjoin_scalars` has built, in the order of their evaluation.
         source_type: That of the value, or of a list's elements.
         is_varchar: Whether PostgreSQL would give it the type `varchar`.
-        fails_only_at_limits: Of a join key, whether only values near the limits of their types make it fail.
+        fails_rarely: Of a fallible join key, whether `can_precompute` is true apart from its guards.
     """
 
     parts: tuple[str | Variable, ...]
@@ -42,7 +42,7 @@ class Scalar:
     conjuncts: tuple["Scalar", ...] = ()
     source_type: SourceType | None = None
     is_varchar: bool = field(default=False, compare=False)
-    fails_only_at_limits: bool = field(default=False, compare=False)
+    fails_rarely: bool = field(default=False, compare=False)
 
     @staticmethod
     def from_variable(variable: Variable) -> "Scalar":
@@ -59,8 +59,8 @@ class Scalar:
         return self.parts[0] if len(self.parts) == 1 and isinstance(self.parts[0], Variable) else None
 
     @property
-    def may_fail_within_limits(self) -> bool:
-        return self.is_fallible and not self.fails_only_at_limits
+    def may_fail_often(self) -> bool:
+        return self.is_fallible and not self.fails_rarely
 
     def substitute_variables(self, substitutes: Mapping[Variable, Variable]) -> "Scalar":
         parts = (part if isinstance(part, str) else substitutes.get(part, part) for part in self.parts)
@@ -101,7 +101,12 @@ def guard_scalar(condition: Scalar | None, scalar: Scalar) -> Scalar:
     if condition is None:
         return scalar
     guarded = compose_scalar(scalar.type, "CASE WHEN ", condition, " THEN ", scalar, " END")
-    return replace(guarded, source_type=scalar.source_type, is_varchar=scalar.is_varchar)
+    return replace(
+        guarded,
+        source_type=scalar.source_type,
+        is_varchar=scalar.is_varchar,
+        fails_rarely=scalar.fails_rarely,
+    )
 
 
 def conjoin_scalars(conditions: Sequence[Scalar]) -> Scalar | None:

@@ -63,7 +63,7 @@ def decorrelate_block(block: Block, enclosing: Block) -> tuple[Block, KeyPairs]:
 def guard_correlation(query: Query, conditions: Sequence[Scalar]) -> Query:
     """Return `query` for a reader that needs it only where `conditions` hold. Its key is NULL elsewhere."""
     guard = conjoin_scalars(conditions)
-    pairs = ((guard_scalar(guard, a) if a.may_fail_within_limits else a, b) for a, b in query.correlation)
+    pairs = ((guard_scalar(guard, a) if a.is_fallible else a, b) for a, b in query.correlation)
     return replace(query, correlation=tuple(pairs))
 
 

@@ -31,13 +31,13 @@ def _merge_into_parent(plan: Plan, child: int, row_counts: Mapping[str, int]) ->
     origins = {
         item.column.name: item.expression.arguments[0] for item in stage.outputs if item.expression.is_column
     }
-    arguments = [InputColumn(parent, name) for name in join.left_columns]
+    arguments = join.list_left_columns()
     arguments += join.condition.arguments if join.condition else ()
     if not all(a.input_index == child or (a.input_index == parent and a.name in origins) for a in arguments):
         return None
     # A semijoin on the parent needs the parent's rows as they are before the child's are looked up.
     is_referenced = any(mirror.semijoin and mirror.semijoin.relation == stage.name for mirror in plan.mirrors)
-    if is_referenced or len({origins[name].input_index for name in join.left_columns}) > 1:
+    if is_referenced or len({origins[item.name].input_index for item in join.list_left_columns()}) > 1:
         return None
 
     merged, child_names = _build_merged_stage(plan, stage, child, origins)

@@ -8,15 +8,16 @@ infallible one can, and in written order. It then sees no row that the written o
 A many-to-many join waits like a fallible step while a condition on its rows, such as a test for a validity
 period, needs a further table. Otherwise a stage would store the product that this condition reduces.
 
-That table may then be joined out of order. A many-to-many join also probes by its fallible equalities that
-fail only at the limits of a type, such as `b.day = a.time::DATE`, because testing those on all pairs takes
-quadratic time.
+That table may then be joined out of order. The fallible equalities of a many-to-many join, such as
+`b.day = a.time::DATE`, also become its `Join.pruning_columns`, because testing them on all pairs takes
+quadratic time. They stay steps, so this changes neither the order nor which errors are needed.
 """
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import permutations
 
+from crossfeed.planner.join_keys import can_precompute
 from crossfeed.planner.logical import (
     Block,
     Derived,
@@ -244,9 +245,11 @@ class _JoinOrderer:
         return bool(candidates)
 
     def _apply_join(self, join: _Candidate) -> None:
-        joined = join_pipelines(join.kind, join.left, join.right, join.pairs, join.conditions)
-        sides = self._trees[join.left], self._trees[join.right]
-        self._add_tree(EquiJoin(join.kind, *sides, tuple(join.pairs), tuple(join.conditions)), joined)
+        arguments = tuple(join.pairs), tuple(join.conditions), tuple(self._find_pruning_pairs(join))
+        joined = join_pipelines(join.kind, join.left, join.right, *arguments)
+        self._add_tree(
+            EquiJoin(join.kind, self._trees[join.left], self._trees[join.right], *arguments), joined
+        )
         self._pipelines = [joined if p is join.left else p for p in self._pipelines if p is not join.right]
         self._steps = [step for step in self._steps if step not in join.steps]
 
@@ -255,26 +258,18 @@ class _JoinOrderer:
             candidates = self._find_left_joins(step)
         else:
             candidates = self._find_inner_joins(step)
-        return (self._add_computed_keys(c) for c in candidates if allow_fallible or not c.is_fallible)
+        return (c for c in candidates if allow_fallible or not c.is_fallible)
 
-    def _add_computed_keys(self, join: _Candidate) -> _Candidate:
-        """Return `join` with further fallible equalities as keys, for as long as it is many-to-many."""
+    def _find_pruning_pairs(self, join: _Candidate) -> Iterator[KeyPair]:
         steps = join.steps[0].predicates if isinstance(join.steps[0], LeftJoin) else self._steps
         predicates = [step for step in steps if isinstance(step, Predicate)]
-        for predicate in predicates:
+        for predicate in predicates if join.is_many_to_many else ():
             pair = _orient_keys(predicate, join.left, join.right)
-            if not (pair and join.is_many_to_many):
-                continue
-            if pair.left.may_fail_within_limits or pair.right.may_fail_within_limits:
+            if not pair or pair.left.may_fail_often or pair.right.may_fail_often:
                 continue
             if all(item.condition != pair.condition for item in join.pairs):
-                join = replace(
-                    join,
-                    pairs=[*join.pairs, _guard_keys(pair, predicate, predicates, join.left, join.right)],
-                    conditions=[item for item in join.conditions if item != pair.condition],
-                    steps=[*join.steps, predicate],
-                )
-        return join
+                guards = [item for item in predicates if item is predicate or can_precompute(item.condition)]
+                yield _guard_keys(pair, predicate, guards, join.left, join.right)
 
     def _find_inner_joins(self, predicate: Predicate) -> Iterator[_Candidate]:
         """Yield the join on `predicate` and on all infallible equalities, with each side as the driver."""
