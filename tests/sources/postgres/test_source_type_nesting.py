@@ -19,6 +19,7 @@ EXPRESSIONS = [
     *("(MAP {1: a})[1]", "map_values(MAP {'k': a})[1]", "map_entries(MAP {'k': a})[1].value"),
     *("map_from_entries([{value: 'k', key: a}])['k']", "map_from_entries([(1, a), (2, b)])[1]"),
     *("map_from_entries(list_zip(['k'], [a]))['k']", "map_from_entries(map_entries(MAP {'k': a}))['k']"),
+    *("struct_concat({'É': a}, {'é': 'y'})['É']", "{'É': a, 'é': 'y'}.É"),
     *("[[b], [a]][2][1]", "(ARRAY[ARRAY[a]])[1][1]", "flatten([[a], list])[1]", "list_resize([a], 2)[1]"),
     *("list_reduce([b, a], lambda l, r: r)", "list_transform([1], lambda e: [a])[1][1]", "list_pack(a)[1]"),
     *("[s.x FOR s IN [{x: a}] IF id > 0][1]", "list_transform([a], lambda e: {x: e})[1].x"),
@@ -96,10 +97,12 @@ def test_plain_text_beside_a_nested_source_type_is_compared(database, column_typ
         compare_rows(f"SELECT id, {condition} FROM pairs", f"SELECT id, {expected} FROM pairs")
 
 
-def test_search_of_citext_keys_and_comparison_of_concatenated_rows_are_refused(database):
+def test_search_of_nested_citext_and_comparison_of_concatenated_rows_are_refused(database):
     load_pairs(database, "citext", VALUES["citext"])
     for condition in [
-        "contains(MAP {a: id}, 'paid')",
+        "MAP {{x: a}: id}[{x: 'paid'}]",
+        "struct_contains(row(a), 'paid')",
+        "struct_position(row('paid'), a)",
         "contains([MAP {'k': a}], MAP {'k': 'paid'})",
         "struct_concat(row(a), row('y'))[1] = 'paid'",
     ]:
@@ -112,3 +115,26 @@ def test_plain_value_of_a_map_from_entries_is_compared(database):
         "SELECT id, map_from_entries([{k: a, v: 'y'}])[a] > 'x' FROM pairs WHERE a IS NOT NULL",
         "SELECT id, true FROM pairs WHERE a IS NOT NULL",
     )
+
+
+# Each of these is `a = 'Paid '`.
+MAP_SEARCHES = [
+    *("MAP {'x': 1, 'Paid ': 2}[a] IS NOT NULL", "switch(a, MAP {'Paid ': true}, false)"),
+    *("map_extract_value(MAP {a: 1}, 'Paid ') IS NOT NULL", "len(element_at(map([a], [b]), 'Paid ')) = 1"),
+    *("map_extract(MAP {'Paid ': 1}, a) = [1]", "map_contains(MAP {a: 1}, 'Paid ')", "a IN MAP {'Paid ': b}"),
+    *("contains(MAP {a: id}, 'Paid ')", "map_contains_value(MAP {1: a}, 'Paid ')"),
+    *("map_contains_value(MAP {1: 'Paid '}, a)", "map_contains_entry(MAP {a: a}, 'Paid ', 'Paid ')"),
+    *("map_contains_entry(MAP {1: 'Paid '}, 1, a)", "map_from_entries([(a, 1)])['Paid '] IS NOT NULL"),
+]
+
+
+@pytest.mark.parametrize("column_type", ["citext", "char(6)", "bpchar"])
+def test_map_is_searched_in_the_source_type(database, column_type):
+    load_pairs(database, column_type, ["Paid ", "PAID ", "Paid", "Paid  ", "new"])
+    database.execute("DELETE FROM pairs WHERE a IS NULL OR b IS NULL")
+    source_rows = read_table(database.source, database.describe("pairs")).to_pylist()
+    searches = dict.fromkeys(MAP_SEARCHES, "a = 'Paid '")
+    searches |= {"map_contains(MAP {a: 1}, b)": "a = b", "map_contains(MAP {b::TEXT: 1}, a)": "a = b::TEXT"}
+    for search, condition in searches.items():
+        actual = compute_rows(plan_query(database, f"SELECT id, {search} AS x FROM pairs"), source_rows)
+        assert Counter(actual) == Counter(database.execute(f"SELECT id, {condition} FROM pairs")), search

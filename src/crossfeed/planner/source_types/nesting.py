@@ -70,7 +70,7 @@ def find_member_type(source_type: SourceType | None, key: str | int) -> SourceTy
     members = _get_fields(source_type)
     if isinstance(key, int):
         key = dict(enumerate(members, 1)).get(key, "")
-    return members.get(key.lower(), _build_unknown_type([source_type]))
+    return members.get(_fold_case(key), _build_unknown_type([source_type]))
 
 
 def merge_types(types: Sequence[SourceType | None]) -> SourceType | None:
@@ -110,7 +110,7 @@ def infer_source_type(builder: TermBuilder, node: Node, operands: Sequence[Term]
                     return _build_unknown_type(types)
                 fields |= {key: find_member_type(source_type, key) for key in field_names}
             else:
-                fields[argument["name"].lower() or str(index + 1)] = source_type
+                fields[_fold_case(argument["name"]) or str(index + 1)] = source_type
         return _build_fields_type(fields)
     if list_functions.is_transform(name) or name == "reduce":
         return types[1]
@@ -138,18 +138,16 @@ def infer_source_type(builder: TermBuilder, node: Node, operands: Sequence[Term]
     return types[0] if containers and name in _SELECTIONS else _build_unknown_type(containers)
 
 
-def is_map_with_plain_keys(builder: TermBuilder, term: Term) -> bool:
-    """Return whether `term` is a map in which only the values have a source type."""
-    if not term.source_type or term.is_list or find_member_type(term.source_type, "key"):
-        return False
-    return builder.find_type(term).startswith("MAP(")
+def _fold_case(field_name: str) -> str:
+    """DuckDB ignores the case of ASCII letters only."""
+    return field_name.encode().lower().decode()
 
 
 def _list_field_names(sql_type: str) -> list[str]:
     """Return the lowercase field names of `sql_type`, or none unless it is a struct with named fields."""
     if not (sql_type.startswith("STRUCT(") and sql_type.endswith(")")):
         return []
-    return [name.lower() for name, _ in parse_type(sql_type).children]
+    return [_fold_case(name) for name, _ in parse_type(sql_type).children]
 
 
 def _get_fields(source_type: SourceType | None) -> dict[str, SourceType | None]:

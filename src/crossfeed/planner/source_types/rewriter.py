@@ -17,6 +17,7 @@ from crossfeed.planner.source_types import (
     comparisons,
     json_numbers,
     list_functions,
+    map_searches,
     nesting,
     numerics,
     variants,
@@ -48,6 +49,7 @@ _LIST_SEARCHES = {"contains", "&&", "@>", "<@"} | {
     for prefix in ("list", "array")
     for name in ("contains", "has", "has_any", "has_all", "position", "indexof")
 }
+_STRUCT_SEARCHES = {f"struct_{name}" for name in ("contains", "has", "position", "indexof")}
 _LIKE_OPERATORS = {"~~", "!~~", "~~*", "!~~*", "like_escape", "not_like_escape"}
 _SEARCHES = {"strpos", "instr"}
 _CITEXT_TEMPLATES = {
@@ -103,7 +105,10 @@ class ExpressionRewriter:
         if not any(term.source_type or term.reads_json for term in operands):
             return Term(replace_operands(node, operands), is_varchar=_returns_varchar(name, operands))
         self.has_source_types = True
-        _check_nested_operands(builder, node, operands)
+        if search_operands := map_searches.rewrite_search_operands(builder, name, operands):
+            operands = search_operands
+        else:
+            _check_nested_operands(node, operands)
         nested_type = nesting.infer_source_type(builder, node, operands)
         operands = list(map(nesting.erase_nested_type, operands))
         if name == "ARRAY_CONSTRUCTOR":
@@ -183,13 +188,17 @@ class ExpressionRewriter:
         return [Term(replace_operands(row, [key[index] for key in keys])) for index, row in enumerate(rows)]
 
 
-def _check_nested_operands(builder: TermBuilder, node: Node, operands: list[Term]) -> None:
+def _check_nested_operands(node: Node, operands: list[Term]) -> None:
     name, list_name = get_operator_name(node), list_functions.get_function_name(node, operands)
     if name in _EQUALITIES and sum(not term.is_null for term in operands) == 1:
         return
-    if name == "contains" and nesting.is_map_with_plain_keys(builder, operands[0]):
-        operands = operands[1:]
-    is_search = name in {*_LIST_SEARCHES, *_COLLATED_SEARCHES} or name.startswith("regexp_")
+    if name in _STRUCT_SEARCHES:  # The value is compared with fields, so it counts as nested too.
+        operands = [
+            replace(term, source_type=nesting.merge_types([term.source_type, None])) for term in operands
+        ]
+    is_search = name in {*_LIST_SEARCHES, *_STRUCT_SEARCHES, *_COLLATED_SEARCHES} or name.startswith(
+        "regexp_"
+    )
     if is_search or name in (*_EQUALITIES, "nullif") or list_name in list_functions.DEDUPLICATIONS:
         nesting.check_comparison(operands, is_ordered=False)
     elif name.startswith("COMPARE_") or list_name in (*list_functions.ORDERINGS, "greatest", "least"):
