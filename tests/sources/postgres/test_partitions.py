@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from crossfeed.model.errors import LogGapError
+from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.sources.postgres import schema_changes
 from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 from tests.sources.replica import Replica
@@ -327,3 +327,23 @@ def test_partition_that_was_written_before_its_attachment_is_captured(
             parts.execute(f"INSERT INTO parts VALUES ({key}); UPDATE parts SET amount = {key}")
             parts.assert_replicated(replica)
             replica.reopen()
+
+
+@pytest.mark.parametrize("ending", ["ROLLBACK", "ROLLBACK TO migration; COMMIT"])
+def test_partition_is_captured_after_its_detachment_was_rolled_back(parts, monkeypatch, ending):
+    """Only PostgreSQL 14 loses changes without the new session. The patch makes later versions start one."""
+    monkeypatch.setattr(schema_changes, "_ATTACH_INVALIDATION_VERSION", float("inf"))
+    parts.execute(f"ALTER DATABASE {parts.connection.info.dbname} SET logical_decoding_work_mem = '64kB'")
+    with parts.replicate("parts") as replica, parts.connect() as migration:
+        migration.execute("""
+            BEGIN; SAVEPOINT migration; ALTER TABLE parts DETACH PARTITION other;
+            INSERT INTO other SELECT generate_series(100, 5000)""")
+        _, head_lsn = replica.session.fetch_head()
+        is_sent = "SELECT bool_and(sent_lsn - '0/0' >= %s) FROM pg_stat_replication"
+        wait_until(lambda: parts.fetch_value(is_sent, [head_lsn]))
+        migration.execute(ending)
+        parts.execute("DELETE FROM parts WHERE id = -1")
+        with pytest.raises(TransientError, match="tried to detach"):
+            parts.assert_replicated(replica)
+        replica.reopen()
+        parts.assert_replicated(replica)

@@ -22,6 +22,7 @@ from crossfeed.sources.postgres.copy_stream import COPY_HEADER_SIZE, CopyStream
 from crossfeed.sources.postgres.decoding import Fields, RowDecoder, split_fields
 from crossfeed.sources.postgres.names import quote_column_name, quote_table_name
 from crossfeed.sources.postgres.predicates import format_predicate
+from crossfeed.sources.postgres.table_identity import lock_table
 from crossfeed.sources.postgres.types import FIXED_WIDTH_TYPES, ColumnType
 
 _SAMPLE_PAGES_PER_CHUNK = 20
@@ -82,7 +83,9 @@ def read_rows(connection: Connection, catalog: Catalog, decoder: RowDecoder, des
         connection, catalog, decoder.table, msgspec.json.decode(descriptor, type=KeyRange)
     )
     condition += f" AND {format_predicate(connection, decoder.table, decoder.column_types)}"
-    return pa.concat_tables(copy_rows(connection, decoder, condition, _SILENCE_TIMEOUT_SECONDS))
+    with lock_table(connection, catalog, decoder.table) as scope:
+        condition += f" AND {scope}"
+        return pa.concat_tables(copy_rows(connection, decoder, condition, _SILENCE_TIMEOUT_SECONDS))
 
 
 def format_range(connection: Connection, catalog: Catalog, table: TableSchema, key_range: KeyRange) -> str:
@@ -99,10 +102,11 @@ def format_range(connection: Connection, catalog: Catalog, table: TableSchema, k
 def copy_rows(
     connection: Connection, decoder: RowDecoder, condition: str, silence_timeout: float
 ) -> Iterator[pa.Table]:
-    """Yield the rows that satisfy the SQL `condition`, as of one snapshot."""
+    """Yield the rows that satisfy the SQL `condition`, as of one snapshot. Call within `lock_table`.
+
+    COPY takes its snapshot before its own locks. A table that is rewritten in between would appear empty.
+    """
     table = decoder.table
-    # COPY takes its snapshot before its locks. A table that is rewritten in between would appear empty.
-    connection.query(f"BEGIN; SELECT FROM {quote_table_name(table.name)} LIMIT 0")
     connection.start_copy(
         f"COPY (SELECT {decoder.format_select_list()} "
         f"FROM {quote_table_name(table.name)} WHERE {condition}) "
@@ -121,7 +125,6 @@ def copy_rows(
         else:
             stream.wait_for_input(_READ_INTERVAL_SECONDS, _CANCELLATION_CHECK_SECONDS)
         connection.check_deadline(stream.last_receive_time + silence_timeout)
-    connection.query("COMMIT")
 
 
 def format_sample(table: TableSchema, fraction: float) -> str:

@@ -35,12 +35,13 @@ from crossfeed.sources.hash_inputs import (
     parse_texts,
 )
 from crossfeed.sources.postgres import backfill
-from crossfeed.sources.postgres.catalog import fetch_catalog
+from crossfeed.sources.postgres.catalog import Catalog, fetch_catalog
 from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, Connection, ConnectionPool
 from crossfeed.sources.postgres.decoding import RowDecoder
 from crossfeed.sources.postgres.key_arrays import encode_fixed_width
 from crossfeed.sources.postgres.names import quote_column_name, quote_table_name
 from crossfeed.sources.postgres.predicates import format_predicate
+from crossfeed.sources.postgres.table_identity import lock_table
 from crossfeed.sources.postgres.tables import check_table
 from crossfeed.sources.postgres.types import (
     BYTEA_OID,
@@ -71,9 +72,14 @@ class PostgresChecksums(TableChecksums):
         pool: ConnectionPool,
         table: TableSchema,
         range_row_count: int,
+        get_captured_catalog: Callable[[], Catalog] | None = None,
         acquire_connection: Callable[[], AbstractContextManager[Connection]] | None = None,
     ) -> None:
-        """`acquire_connection` lends the connection on which one range is summed and fetched."""
+        """`acquire_connection` lends the connection on which one range is summed and fetched.
+
+        `get_captured_catalog` returns the catalog of the session whose log the rows must agree with.
+        """
+        self._get_captured_catalog = get_captured_catalog
         self._acquire_connection = acquire_connection or pool.acquire
         self._key_names = table.primary_key or table.value_names
         self._table = table
@@ -119,11 +125,17 @@ class PostgresChecksums(TableChecksums):
         bucket = f"mod({self._format_key_hash()}, {len(sums)})"
         timeout = LONG_TIMEOUT_SECONDS + len(sums) * BUCKET_ROW_COUNT * _TIMEOUT_SECONDS_PER_ROW
         packed_sums = (sums % np.uint64(1 << SUM_BITS)).astype(">u8").tobytes()
-        with self._acquire_connection() as connection:
+        captured = self._get_captured_catalog() if self._get_captured_catalog else None
+        with (
+            self._acquire_connection() as connection,
+            lock_table(
+                connection, captured or self._catalog, table, allows_new_partitions=not captured
+            ) as scope,
+        ):
             in_range = backfill.format_range(
                 connection, self._catalog, self._range_table, self._ranges[range_index]
             )
-            in_range += f" AND {format_predicate(connection, table, self._types)}"
+            in_range += f" AND {format_predicate(connection, table, self._types)} AND {scope}"
             [[packed_buckets]] = connection.query_binary(
                 f"""
                 SELECT string_agg(int4send(bucket), '') FROM generate_series(0, {len(sums) - 1}) AS bucket

@@ -4,21 +4,21 @@ Commits become visible in another order than they are logged, so a change counts
 """
 
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 import numpy as np
 import pyarrow as pa
-from psycopg import pq
 
 from crossfeed.model.changes import Changes, decode_changes, encode_changes
 from crossfeed.model.errors import TransientError
 from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, TableSnapshot
 from crossfeed.sources.postgres.backfill import copy_rows
+from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.checksums import PostgresChecksums
 from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, Connection, ConnectionPool
 from crossfeed.sources.postgres.decoding import RowDecoder
-from crossfeed.sources.postgres.names import quote_table_name
+from crossfeed.sources.postgres.table_identity import check_snapshot_files, lock_table
 from crossfeed.sources.postgres.transactions import Snapshot, fetch_head_lsn, fetch_snapshot
 from crossfeed.sources.snapshot_history import LoggedChanges
 from crossfeed.storage.encoding import compress_table, decompress_table
@@ -26,9 +26,6 @@ from crossfeed.storage.temporary_files import open_temporary_file
 
 _XID_COLUMN = "xid"
 _POLL_INTERVAL_SECONDS = 0.02
-_REWRITTEN_QUERY = (
-    "SELECT 1 FROM pg_class WHERE oid = ANY(%s::oid[]) AND relfilenode <> pg_relation_filenode(oid)"
-)
 
 
 class ChangeSpool:
@@ -59,23 +56,29 @@ class ChangeSpool:
 
 
 class KeylessSnapshot(TableSnapshot):
-    """`spool` begins at the backfill's start. `oids` are the relations that store the table's rows."""
+    """`spool` begins at the backfill's start. `get_catalog` returns the session's accepted catalog."""
 
     def __init__(
-        self, pool: ConnectionPool, decoder: RowDecoder, oids: list[int], spool: ChangeSpool
+        self,
+        pool: ConnectionPool,
+        decoder: RowDecoder,
+        get_catalog: Callable[[], Catalog],
+        spool: ChangeSpool,
     ) -> None:
         self._pool = pool
         self._decoder = decoder
-        self._oids = oids
+        self._get_catalog = get_catalog
         self._spool = spool
 
     def read_rows(self) -> Iterator[pa.Table]:
         with self._begin_transaction() as connection:
-            yield from copy_rows(connection, self._decoder, "true", LONG_TIMEOUT_SECONDS)
+            yield from copy_rows(connection, self._decoder, self._scope, LONG_TIMEOUT_SECONDS)
 
     def create_checksums(self) -> PostgresChecksums:
         table = self._decoder.table
-        return PostgresChecksums(self._pool, table, DEFAULT_CHUNK_ROW_COUNT, self._begin_transaction)
+        return PostgresChecksums(
+            self._pool, table, DEFAULT_CHUNK_ROW_COUNT, self._get_catalog, self._begin_transaction
+        )
 
     def read_included_changes(self) -> Iterator[Changes]:
         with self._pool.acquire() as connection:
@@ -88,14 +91,11 @@ class KeylessSnapshot(TableSnapshot):
 
     @contextmanager
     def _begin_transaction(self) -> Iterator[Connection]:
-        name = self._decoder.table.name
+        table, catalog = self._decoder.table, self._get_catalog()
         with self._pool.acquire() as connection:
             connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
-            connection.query(f"SELECT FROM {quote_table_name(name)} LIMIT 0")
-            # The snapshot precedes the lock, and a table that was rewritten in between appears empty.
-            if connection.query(_REWRITTEN_QUERY, [self._oids]):
-                raise TransientError(f"{self._decoder.label}: table {name!r} was rewritten as its scan began")
-            self._snapshot = fetch_snapshot(connection)
-            yield connection
-            if connection.info.transaction_status != pq.TransactionStatus.IDLE:
-                connection.query("COMMIT")
+            with lock_table(connection, catalog, table) as scope:
+                check_snapshot_files(connection, catalog, table.name)  # The snapshot precedes the lock.
+                self._snapshot, self._scope = fetch_snapshot(connection), scope
+                yield connection
+            connection.query("COMMIT")

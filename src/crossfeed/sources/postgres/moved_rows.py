@@ -34,6 +34,7 @@ from crossfeed.sources.postgres.connection import Connection, ConnectionPool
 from crossfeed.sources.postgres.decoding import Fields, RowDecoder
 from crossfeed.sources.postgres.kernels import UNCHANGED, Integers
 from crossfeed.sources.postgres.names import quote_table_name
+from crossfeed.sources.postgres.table_identity import check_snapshot_files, lock_table
 from crossfeed.sources.postgres.table_log import WireChanges
 from crossfeed.sources.postgres.transactions import Snapshot, emit_barrier, fetch_snapshot
 from crossfeed.sources.postgres.types import find_base_type
@@ -116,11 +117,8 @@ class MovedRows:
             return None
         records, self._records = list(self._records.values()), {}
         keys = [record.snapshot_key for record in records]
-        snapshot_rows: dict[Key, _Row] = {}
         with self._lock:
-            for start in range(0, len(keys), _KEYS_PER_LOOKUP):
-                batch_keys = keys[start : start + _KEYS_PER_LOOKUP]
-                snapshot_rows |= self._look_up_rows(self._held.connection, catalog, batch_keys)
+            snapshot_rows = self._read_snapshot_rows(self._held.connection, catalog, keys) if keys else {}
             self._release_snapshot(self._held.connection)
         if not records:
             return None
@@ -150,6 +148,16 @@ class MovedRows:
             matches = pc.is_in(old_fields.gather_binary(), pa.concat_arrays([recorded, moved]))
             is_recorded &= matches.to_numpy(zero_copy_only=False)
         return np.flatnonzero(is_recorded | is_partial_move).tolist()
+
+    def _read_snapshot_rows(
+        self, connection: Connection, catalog: Catalog, keys: list[Key]
+    ) -> dict[Key, _Row]:
+        rows: dict[Key, _Row] = {}
+        with lock_table(connection, catalog, self._decoder.table):
+            check_snapshot_files(connection, catalog, self._decoder.table.name)
+            for start in range(0, len(keys), _KEYS_PER_LOOKUP):
+                rows |= self._look_up_rows(connection, catalog, keys[start : start + _KEYS_PER_LOOKUP])
+        return rows
 
     def _look_up_rows(self, connection: Connection, catalog: Catalog, keys: list[Key]) -> dict[Key, _Row]:
         schema = self._decoder.table

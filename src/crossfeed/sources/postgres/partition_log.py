@@ -44,6 +44,7 @@ from crossfeed.sources.postgres.publication import (
     remove_tables,
 )
 from crossfeed.sources.postgres.schema_changes import Attachment, SchemaMonitor
+from crossfeed.sources.postgres.table_identity import lock_table
 from crossfeed.sources.postgres.table_log import IndexedMessages
 from crossfeed.sources.postgres.transactions import (
     Snapshot,
@@ -244,8 +245,10 @@ class PartitionLog:
         snapshot = fetch_snapshot(connection)
         if connection.query("SELECT 1 WHERE pg_relation_size(%s::oid) = 0", [attachment.oid]):
             condition = "false"  # The server cannot prune a new child's siblings.
-        for rows in copy_rows(connection, decoder, condition, LONG_TIMEOUT_SECONDS):
-            yield {attachment.table_name: Changes.from_rows(rows)}
+        with lock_table(connection, self._monitor.schema.catalog, decoder.table):
+            for rows in copy_rows(connection, decoder, condition, LONG_TIMEOUT_SECONDS):
+                yield {attachment.table_name: Changes.from_rows(rows)}
+        connection.query("COMMIT")
         self._monitor.min_checkpoint_lsn = emit_barrier(connection)
         self._snapshots.append((attachment, snapshot, self._monitor.min_checkpoint_lsn))
         path = self._monitor.schema.catalog.tables[attachment.table_name].list_path_to_root(attachment.oid)

@@ -22,7 +22,7 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 
 import msgspec
 
-from crossfeed.model.errors import LogGapError, TableRedefinedError
+from crossfeed.model.errors import LogGapError, TableRedefinedError, TransientError
 from crossfeed.model.predicates import Predicate
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.postgres.catalog import (
@@ -181,6 +181,7 @@ class SchemaMonitor:
                 self.add_gap(table.name, "another process replaced its row filter")
                 del schema.columns[table.name]
         self._accept_catalog(connection)
+        self._detach_attempts: set[tuple[int, int, bool]] = set()
 
     def capture_all_columns(self, connection: Connection, captured_tables: Sequence[TableSchema]) -> None:
         """Monitor all columns of `captured_tables`, which must be published, and forget the other tables."""
@@ -196,6 +197,7 @@ class SchemaMonitor:
         self.schema.columns = {
             table.name: [column.name for column in table.value_columns] for table in self._tables
         }
+        self._detach_attempts = self._fetch_detach_attempts(connection)
 
     def check_catalog(self, connection: Connection, ignores_locks: bool) -> tuple[Snapshot | None, set[str]]:
         """Return a snapshot, and the tables for which it may lack DDL that is in the log received so far.
@@ -216,6 +218,7 @@ class SchemaMonitor:
             return None, altered_names
         previous, previous_lsn = self.schema.catalog, self._reading.flush_lsn
         self._refresh_catalog(connection)
+        self._check_detach_attempts(connection)
         while self.new_table_names:
             self._forget_empty_partitions(self.new_table_names.pop())
         if self.schema.catalog is not previous:
@@ -311,6 +314,31 @@ class SchemaMonitor:
         for table in self._tables:
             if omits_needed_rows(connection, self.schema.catalog, table):
                 raise TableRedefinedError(self._describe_gap(table.name, "its row filter is out of date"))
+
+    def _check_detach_attempts(self, connection: Connection) -> None:
+        """End the session if its stale decoder may have streamed a transaction that detached a partition.
+
+        The decoder goes on omitting that partition after a rollback. A new one skips the aborted transaction.
+        An open attempt counts too, because its xid may have overwritten that of an aborted one.
+        """
+        previous, self._detach_attempts = self._detach_attempts, self._fetch_detach_attempts(connection)
+        unread_oids = {item.oid for item in self.attachments if item.lsn in self.decoder_restart_lsns}
+        for oid, xid, _ in self._detach_attempts - previous:
+            if oid not in unread_oids:
+                raise TransientError(
+                    f"{self._label}: transaction {xid & 0xFFFFFFFF} tried to detach or drop a partition, "
+                    "whose later changes PostgreSQL 14 may send only on a new connection"
+                )
+
+    def _fetch_detach_attempts(self, connection: Connection) -> set[tuple[int, int, bool]]:
+        """With `has_stale_decoder`, return the OID, `link_xmax` and whether that aborted, by partition."""
+        snapshot, tables = self._reading.snapshot, self.schema.catalog.tables.values()
+        trees = [table for table in tables if self.has_stale_decoder and table.root.kind == "p"]
+        partitions = [item for table in trees for item in table.relations if item.link_xmax]
+        xids = snapshot.widen_xids([item.link_xmax for item in partitions]).tolist()
+        recent_xids = [xid for xid in xids if xid >= snapshot.xmin]
+        statuses = dict(connection.query(_UNFINISHED_QUERY, [recent_xids])) if recent_xids else {}
+        return {(item.oid, xid, xid not in statuses) for item, xid in zip(partitions, xids, strict=True)}
 
     def _check_object_names(self, connection: Connection) -> None:
         catalog, table_names = self.schema.catalog, dict[str, set[str]]()

@@ -25,6 +25,7 @@ from crossfeed.sources.base import (
 from crossfeed.sources.log_filter import filter_changes
 from crossfeed.sources.postgres import backfill, slot
 from crossfeed.sources.postgres.blocked_tables import BlockedTables
+from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.checksums import PostgresChecksums
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool, translate_errors
 from crossfeed.sources.postgres.decoding import RowDecoder
@@ -196,13 +197,14 @@ class PostgresSession(SourceSession):
     def create_checksums(self, table: TableSchema, start: Checkpoint) -> PostgresChecksums:
         with self._pool.acquire() as connection:
             wait_until_visible(connection, _decode_token(start).invisible_xids)
-        return PostgresChecksums(self._pool, table, self._request.chunk_row_count)
+        return PostgresChecksums(self._pool, table, self._request.chunk_row_count, self._get_catalog)
 
     def create_snapshot(self, table: TableSchema, start: Checkpoint) -> KeylessSnapshot:
         with self._pool.acquire() as connection:
             wait_until_visible(connection, _decode_token(start).invisible_xids)
-        oids = [leaf.oid for leaf in self._monitor.schema.catalog.tables[table.name].leaves]
-        return KeylessSnapshot(self._pool, self._create_scan_decoder(table), oids, self._spools[table.name])
+        return KeylessSnapshot(
+            self._pool, self._create_scan_decoder(table), self._get_catalog, self._spools[table.name]
+        )
 
     def try_end_backfill(self, table: TableSchema) -> bool:
         if table.name in self._table_errors:
@@ -324,6 +326,9 @@ class PostgresSession(SourceSession):
     def _publish_tables(self, connection: Connection) -> None:
         self._deferred.update_publication(connection, self._monitor.schema.catalog)
         self._monitor.capture_all_columns(connection, self._deferred.captured_tables)
+
+    def _get_catalog(self) -> Catalog:
+        return self._monitor.schema.catalog
 
     def _repeat_checkpoint(self) -> LogBatch:
         return LogBatch({}, self._checkpoint, table_errors=self._table_errors)

@@ -26,9 +26,10 @@ from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.decoding import RowDecoder
 from crossfeed.sources.postgres.key_arrays import KeyArrays, is_key_type
-from crossfeed.sources.postgres.names import quote_table_name
+from crossfeed.sources.postgres.names import parse_table_name, quote_table_name
 from crossfeed.sources.postgres.predicates import format_predicate
 from crossfeed.sources.postgres.results import read_column
+from crossfeed.sources.postgres.table_identity import format_other_relations_query, has_expected_columns
 from crossfeed.sources.postgres.types import CatalogType, find_enum_type
 
 _TIMEOUT_SECONDS = 120
@@ -62,6 +63,11 @@ SELECT sha256(textsend(string_agg(DISTINCT definition, ' ' ORDER BY definition))
     FROM columns JOIN pg_constraint ON conrelid = attrelid AND attnum = ANY(conkey)
     WHERE convalidated AND contype NOT IN ('c', 'f')
 ) AS constraints(definition)
+"""
+# Spares most lookups a read of pg_locks.
+_SCHEMA_UPDATED_CONDITION = """NOT EXISTS (
+SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+WHERE c.oid = {oid} AND nspname = {name} AND n.xmax = 0)
 """
 _ENUM_CONDITION = """(
 SELECT labels IS NOT DISTINCT FROM (
@@ -136,9 +142,9 @@ class SnapshotReader:
         return msgspec.structs.replace(key_range, upper=bounds[0][0] if bounds else None)
 
     def end_transaction(self) -> None:
-        """Raise `TableAlteredError` if a plan may have used a constraint that the snapshot lacks.
+        """Raise `TableAlteredError` if a plan may have used another table, or a newer constraint.
 
-        This cannot be checked earlier, because the reader's lock does not block CREATE UNIQUE INDEX.
+        This cannot be checked earlier: the reader's lock blocks neither ALTER SCHEMA nor CREATE UNIQUE INDEX.
         """
         names = [
             name
@@ -148,8 +154,17 @@ class SnapshotReader:
         query = _CONSTRAINTS_QUERY.format(
             oids=self._oid_list, names=sql.Literal(names).as_string(self._connection)
         )
-        earlier, _, present, _ = self._connection.fetch_results(f"{query}; COMMIT AND CHAIN; {query}; COMMIT")
-        if earlier.get_value(0, 0) != present.get_value(0, 0):
+        others_query = format_other_relations_query(
+            self._connection, self._catalog, self._table, allows_new_partitions=True
+        )
+        is_schema_updated = _SCHEMA_UPDATED_CONDITION.format(
+            oid=self._catalog.tables[self._table.name].root.oid,
+            name=sql.Literal(parse_table_name(self._table.name)[0]).as_string(self._connection),
+        )
+        others, earlier, _, present, _ = self._connection.fetch_results(
+            f"{others_query} AND {is_schema_updated}; {query}; COMMIT AND CHAIN; {query}; COMMIT"
+        )
+        if others.ntuples or earlier.get_value(0, 0) != present.get_value(0, 0):
             raise self._build_altered_error()
 
     def _build_altered_error(self) -> TableAlteredError:
@@ -190,10 +205,9 @@ class SnapshotReader:
             if error.sqlstate in ("42P01", "42703", "42704", "3F000"):  # An undefined object.
                 raise self._build_altered_error() from None
             raise
-        origins = [(described.ftable(index), described.ftablecol(index)) for index in range(len(columns))]
         rows = range(relations.ntuples)
         is_intact = rows and all(relations.get_value(row, 1) == b"t" for row in rows)
-        if not is_intact or origins != [(table.root.oid, column.number) for column in columns]:
+        if not is_intact or not has_expected_columns(described, self._catalog, self._table):
             raise self._build_altered_error()
         return [int(relations.get_value(row, 0) or 0) for row in rows]
 

@@ -1,0 +1,23 @@
+# Scans and lookups read another table that had the name for a moment
+
+The independent tester of the PostgreSQL fixes swapped two tables, schemas or columns during a load, and reverted that before capture
+compared the catalog. The view kept the other table's rows permanently. A schema swap between a lookup's two requests gave
+a version with rows from after the cutover. Looking for the same mistake, the developer found that a chunk kept the rows of a partition
+that joined and left unnoticed.
+
+Cause: queries use names and the present partitions, while the log and the catalog comparison use OIDs.
+
+Fix: chunks, checksums, keyless snapshots, attached partitions and moved rows are all read within `lock_table`. It checks the OID and
+column numbers in the description of the statement that takes the lock, and limits the rows to the known relations by `tableoid`.
+The lock does not block `ALTER SCHEMA RENAME`, so the request that commits also looks for another table of that name among the
+transaction's own locks. A role with column grants cannot use `tableoid`, so there any unknown table fails the scan. A lookup
+reads `pg_locks` only if its schema's row was updated after its snapshot.
+
+Rejected: a gap for each changed `xmin` during a load, which a recurring `GRANT` would turn into endless repairs. A `regclass`
+literal in the query is resolved after its `FROM` clause, so it would only narrow the window.
+
+The held snapshot of moved rows also lacked the check for a rewrite that keyless snapshots have. That was the lead "lacks a row that
+its log has", which started a new log. It now ends only the session.
+
+Cost: one read of `pg_locks` for each chunk, and two more requests for a checksum range without differences.
+Tests: `test_table_identity.py`.
