@@ -19,3 +19,7 @@ reports no memory by query.
 idle-cursor-timeout.md has the present limit.
 
 **Test:** `test_longest_idle_cursor_moves_to_disk`
+
+**The script failed again in one run,** with 1,525 MB, and passed in the next with 1,053 MB. The suspected commit was not the cause. Memory rose by 22 MB a connection
+and fell at irregular times. PyArrow's `release_unused` releases the default pool whichever pool it is called on, so `malloc_trim` was never called, and each
+session's arena kept its freed blocks. It is now called directly. Test: `test_blocks_that_malloc_keeps_between_live_ones_are_released`.

@@ -1,5 +1,6 @@
 """Control of the memory that the process's allocators keep for reuse."""
 
+import ctypes
 import threading
 import time
 
@@ -26,5 +27,6 @@ def start_releasing_free_memory() -> None:
 
 def release_free_memory() -> None:
     """Return what malloc, and Arrow's heap of the calling thread, keep for reuse."""
-    for pool in (pa.default_memory_pool(), pa.system_memory_pool()):
-        pool.release_unused()
+    pa.default_memory_pool().release_unused()  # On any pool, this method releases the default one.
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        malloc_trim(ctypes.c_size_t(0))
