@@ -21,6 +21,7 @@ from crossfeed.cluster.messages import ViewReport
 from crossfeed.cluster.node import wait_for_event
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
+from crossfeed.serving.pipeline_guard import PipelineGuard
 from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.store.build_follower import BuildFollower
 from crossfeed.serving.store.build_reports import build_unserved_status, mark_stale
@@ -58,6 +59,7 @@ class Follower:
         is_only_gateway: bool,
         partitions: PartitionRange = ALL_PARTITIONS,
         publish_version: Callable[[str], Awaitable[None]] | None = None,
+        guard: PipelineGuard | None = None,
     ) -> None:
         """With `publish_version`, every reported version is served, and then that is called with its view."""
         self.is_stopping = False
@@ -67,6 +69,7 @@ class Follower:
         self._objects = objects
         self._partitions = partitions
         self._publish_version = publish_version
+        self._guard = guard
         self._view_names: dict[int, str] = {}
         self._builds: dict[int, BuildFollower] = {}
         self._builds_by_name: dict[str, set[int]] = defaultdict(set)
@@ -135,7 +138,14 @@ class Follower:
 
     async def read_committed_records(self, metadata: MetadataStore) -> ViewSnapshot:
         """Learn the builds and their newest records from the metadata store."""
-        snapshot = await asyncio.to_thread(read_view_snapshot, metadata)
+
+        def read_snapshot() -> ViewSnapshot:
+            snapshot = read_view_snapshot(metadata)
+            if self._guard:
+                self._guard.check_revision(snapshot.catalog_revision)
+            return snapshot
+
+        snapshot = await asyncio.to_thread(read_snapshot)
         view_names = {definition.build: definition.name for definition in snapshot.catalog.definitions}
         self.receive_catalog(view_names, snapshot.catalog.next_build, snapshot.records)
         return snapshot
