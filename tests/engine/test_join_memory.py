@@ -154,7 +154,6 @@ def test_earlier_steps_protect_the_key_of_a_table_that_is_joined_early(
 TENANT_COLUMNS = "tenant BIGINT; id BIGINT; number BIGINT; ref BIGINT"
 TENANT_ROWS = f"SELECT 1, range, range, range FROM range({ROW_COUNT})"
 ORDER_JOIN = "JOIN db.o ON o.tenant = i.tenant AND o.number = i.ref"
-NEEDS_PRODUCT = pytest.mark.xfail(strict=True, reason="the join on one equality drops unneeded errors first")
 
 
 def assert_work_is_linear(tables, sql, match_counts):
@@ -215,19 +214,10 @@ def test_computed_equality_is_part_of_the_key(join, condition, match_counts):
     "value",
     [
         "o.id > 9 AND EXISTS (FROM db.x WHERE x.code = o.code)",
-        pytest.param("EXISTS (FROM db.x WHERE x.code = o.code AND o.id > 9)", marks=NEEDS_PRODUCT),
-        pytest.param(
-            "(SELECT count(*) FROM db.x WHERE x.code = o.code AND nullif(o.id, 20) * 2 > 9 AND x.id > 1)",
-            marks=NEEDS_PRODUCT,
-        ),
-        pytest.param(
-            "o.id NOT IN (SELECT nullif(x.id, 30) FROM db.x WHERE o.id > 9 AND x.code = o.code)",
-            marks=NEEDS_PRODUCT,
-        ),
-        pytest.param(
-            "(SELECT x.id FROM db.x WHERE x.code = o.code AND o.id > 9 ORDER BY x.id LIMIT 1)",
-            marks=NEEDS_PRODUCT,
-        ),
+        "EXISTS (FROM db.x WHERE x.code = o.code AND o.id > 9)",
+        "(SELECT count(*) FROM db.x WHERE x.code = o.code AND nullif(o.id, 20) * 2 > 9 AND x.id > 1)",
+        "o.id NOT IN (SELECT nullif(x.id, 30) FROM db.x WHERE o.id > 9 AND x.code = o.code)",
+        "(SELECT x.id FROM db.x WHERE x.code = o.code AND o.id > 9 ORDER BY x.id LIMIT 1)",
         pytest.param(
             "(SELECT x.id FROM db.x WHERE x.code = o.code AND x.id <= o.id ORDER BY x.id DESC LIMIT 1)",
             marks=pytest.mark.xfail(strict=True, reason="all matches are the stored input of the ranking"),

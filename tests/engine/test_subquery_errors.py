@@ -28,10 +28,21 @@ def create_tables():
         FIRST_EVENT.format("AND CAST(e.text AS INT) > 0 ORDER BY e.id DESC LIMIT 1"),
         FIRST_EVENT.format("ORDER BY CAST(e.text AS INT), e.id LIMIT 1"),
         FIRST_EVENT.format("AND e.id > o.amount ORDER BY CAST(e.text AS INT), e.id LIMIT 1"),
+        "SELECT id FROM db.e WHERE EXISTS (FROM db.o WHERE o.id = e.ref AND CAST(e.text AS INT) > 0)",
         pytest.param(f"FROM db.o WHERE amount IN (SELECT CAST(text AS INT) {EVENTS})", marks=GROUP_KEY),
         pytest.param(f"FROM db.o WHERE EXISTS ({EVENTS} AND CAST(text AS INT) = amount)", marks=GROUP_KEY),
     ],
-    ids=["then", "else", "earlier-operand", "limit-condition", "limit-order", "limit-domain", "in", "exists"],
+    ids=[
+        "then",
+        "else",
+        "earlier-operand",
+        "limit-condition",
+        "limit-order",
+        "limit-domain",
+        "outer",
+        "in",
+        "exists",
+    ],
 )
 def test_error_blocks_only_while_it_is_needed(sql):
     tables = create_tables()

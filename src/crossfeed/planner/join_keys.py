@@ -49,8 +49,11 @@ def may_parse_text(scalar: Scalar) -> bool:
 
 def can_precompute(scalar: Scalar) -> bool:
     """Return whether `scalar` is cheap to store for rows that may not need it, because few of them fail."""
-    has_uncaught_failure = _UNCAUGHT_FAILURE_PATTERN.search(scalar.format_sql(lambda variable: ""))
-    return not (has_uncaught_failure or may_parse_text(scalar))
+    return not (may_fail_despite_try(scalar) or may_parse_text(scalar))
+
+
+def may_fail_despite_try(scalar: Scalar) -> bool:
+    return bool(_UNCAUGHT_FAILURE_PATTERN.search(scalar.format_sql(lambda variable: "")))
 
 
 def _classify_key(key: Scalar) -> Scalar:

@@ -22,6 +22,7 @@ from crossfeed.planner.syntax import (
     Node,
     build_column_reference,
     build_refusal,
+    iterate_nodes,
     join_conjuncts,
     split_conjuncts,
 )
@@ -105,9 +106,12 @@ class SelectBinder:
             "modifiers": [],
             "where_clause": self._add_conditions(select["where_clause"]),
         }
-        if enclosing:
-            state.block, self._correlation = subqueries.decorrelate_block(state.block, enclosing.block)
         having, qualify = select["having"], select["qualify"]
+        if enclosing:
+            read = self._find_read_variables(
+                [*items, *select["group_expressions"], having, qualify], enclosing
+            )
+            state.block, self._correlation = subqueries.decorrelate_block(state.block, enclosing.block, read)
         keys, nodes = self._list_group_keys(select, items), [*items, *filter(None, [having, qualify])]
         is_grouped = (
             keys or having or any(is_aggregate(part) for n in nodes for part in iterate_expression(n))
@@ -143,6 +147,15 @@ class SelectBinder:
             raise build_refusal("a subquery or a window beside the aggregate of a correlated subquery")
         values = tuple((item["alias"], output.value) for item, output in zip(items, outputs, strict=True))
         return Query(state.block, values, syntax, select, self._correlation, is_single_row)
+
+    def _find_read_variables(self, nodes: Sequence[Node | None], enclosing: EnclosingQuery) -> set[Variable]:
+        """Return a superset of the variables of `enclosing` that `nodes` and their subqueries read."""
+        parts = (part for node in nodes if node for part in iterate_nodes(node))
+        try:
+            values = [self._state.scope.resolve_name(p["column_names"]) for p in parts if "column_names" in p]
+        except ConfigError:
+            return enclosing.block.variables
+        return {variable for value, _ in filter(None, values) for variable in value.variables}
 
     def _expand_star(self, node: Node) -> list[Node]:
         if node["class"] != "STAR":

@@ -5,10 +5,10 @@ is then a match among the distinct keys, and `NOT EXISTS` the lack of one.
 
 If all correlated conditions are equalities, they are the keys. Otherwise the subquery is joined to the
 *domain*, which is the distinct values of the enclosing query's columns that it reads, and those values are
-the keys.
+the keys. For a condition on the enclosing row alone, the domain has the result instead of the columns.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import replace
 
 import msgspec
@@ -22,6 +22,7 @@ from crossfeed.planner.clauses.derived import (
     create_variable,
 )
 from crossfeed.planner.clauses.state import Bound, Query, QueryState
+from crossfeed.planner.join_keys import may_fail_despite_try
 from crossfeed.planner.logical import Applied, Block, Predicate
 from crossfeed.planner.scalar import Scalar, Variable, compose_scalar, conjoin_scalars, guard_scalar
 from crossfeed.planner.source_types.terms import format_parameters
@@ -30,8 +31,13 @@ from crossfeed.planner.syntax import Node, build_refusal
 KeyPairs = tuple[tuple[Scalar, Scalar], ...]
 
 
-def decorrelate_block(block: Block, enclosing: Block) -> tuple[Block, KeyPairs]:
-    """Return `block` without its references to `enclosing`, and its `Query.correlation`."""
+def decorrelate_block(
+    block: Block, enclosing: Block, output_variables: Set[Variable]
+) -> tuple[Block, KeyPairs]:
+    """Return `block` without its references to `enclosing`, and its `Query.correlation`.
+
+    `output_variables` include those that the clauses after `WHERE` read.
+    """
     rest, correlated = _split_correlated(block)
     variables = block.variables
     pairs = tuple(
@@ -43,21 +49,53 @@ def decorrelate_block(block: Block, enclosing: Block) -> tuple[Block, KeyPairs]:
     )
     if len(pairs) == len(correlated):
         return rest, pairs
-    read = (
-        variable for item in correlated for variable in item.condition.variables if variable not in variables
-    )
-    values = {variable: Scalar.from_variable(variable) for variable in read}
-    # Unlike the value, the text of a list matches for NULL, and tells -0.0 from 0.0.
+    outer_only = [item for item in correlated if variables.isdisjoint(item.condition.variables)]
+    others = (item for item in block.list_predicates() if item not in outer_only)
+    required = {*output_variables, *(variable for item in others for variable in item.condition.variables)}
+    values: dict[Variable, Scalar] = {}
+    steps = list(block.steps)
+    for predicate in correlated:
+        condition = predicate.condition
+        if required.issuperset(condition.variables) or may_fail_despite_try(condition):
+            read = [variable for variable in condition.variables if variable not in variables]
+        else:
+            read = [variable for variable in condition.variables if variable in required]
+            steps[steps.index(predicate)] = Predicate(
+                _precompute_condition(condition, values), predicate.scope
+            )
+        values |= {variable: Scalar.from_variable(variable) for variable in read}
     plain = {outer.variable for outer, _ in pairs if outer.type not in ("FLOAT", "DOUBLE")}
-    keys = [
-        value
+    keys = tuple(
+        (value, value)
         if variable in plain
-        else compose_scalar("VARCHAR", "CAST([CAST(", value, " AS VARCHAR)] AS VARCHAR)")
+        else (_format_key(value), _format_key(Scalar.from_variable(variable)))
         for variable, value in values.items()
-    ]
-    values |= {Variable("key", key.type): key for key in keys if not key.variable}
+    )
+    values |= {Variable("key", key.type): key for key, _ in keys if not key.variable}
     domain = build_aggregate(_split_correlated(enclosing)[0], values, {})
-    return Block((*block.scans, domain), block.steps), tuple((key, key) for key in keys)
+    return Block((*block.scans, domain), tuple(steps)), keys
+
+
+def _precompute_condition(condition: Scalar, values: dict[Variable, Scalar]) -> Scalar:
+    """Return the equivalent of `condition` over new columns of the domain, which are added to `values`.
+
+    Only a row for which it fails keeps its arguments, so that it fails again exactly where it is needed.
+    """
+    result, is_true = Variable("condition", "BOOLEAN"), compose_scalar("BOOLEAN", "(", condition, " IS TRUE)")
+    if not condition.is_fallible:
+        values[result] = is_true
+        return Scalar.from_variable(result)
+    values[result] = replace(compose_scalar("BOOLEAN", "TRY(", is_true, ")"), is_fallible=False)
+    has_failed = compose_scalar("BOOLEAN", "(", values[result], " IS NULL)")
+    arguments = {variable: Variable("argument", variable.type) for variable in condition.variables}
+    values |= {new: guard_scalar(has_failed, Scalar.from_variable(old)) for old, new in arguments.items()}
+    repeated = condition.substitute_variables(arguments)
+    return compose_scalar("BOOLEAN", "COALESCE(", Scalar.from_variable(result), ", ", repeated, ")")
+
+
+def _format_key(value: Scalar) -> Scalar:
+    """Unlike the value, the text of a list matches for NULL, and tells -0.0 from 0.0."""
+    return compose_scalar("VARCHAR", "CAST([CAST(", value, " AS VARCHAR)] AS VARCHAR)")
 
 
 def guard_correlation(query: Query, conditions: Sequence[Scalar]) -> Query:
