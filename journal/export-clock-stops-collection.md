@@ -9,7 +9,7 @@
 **Failed attempt:** Lowering a future time to the present. The tester of that fix set the clock 8 hours back for 3 s, and all versions before the newest
 checkpoint were deleted once it was right again (`test_clock_that_is_briefly_behind_expires_no_version`).
 
-**Limits:** Commit timestamps must rise, so they stay ahead until the clock reaches them. A step of the clock forward still shortens the retention of the
-checkpoints that were written before it.
+**Limits:** Commit timestamps must rise, so they stay ahead until the clock reaches them. The [fix for a forward step](export-clock-shortens-retention.md)
+later replaced this one.
 
 **Test:** `test_files_are_collected_after_a_clock_that_was_ahead_is_corrected`

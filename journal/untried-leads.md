@@ -13,5 +13,5 @@ From the independent testers and the developers. Each is a suspicion from readin
 - **MongoDB.** On 8.2, a shard that is both added and removed during one outage.
 - **Valkey.** Migrating the same slots every 2 s held views for 24 s. With kills of capture, rows still differed 7 s after the load, and nobody waited longer.
 - **Cluster.** Reordering URLs with no free replication slot left a view stale. One `verify --repair --force` in 31 hung for 127 s after its repair was
-  published. A forward step of the exporter's clock shortens retention.
+  published.
 - **Fault tests.** The cluster fault tests never reach their first fault with about 0.6 cores each.

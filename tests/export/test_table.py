@@ -2,7 +2,6 @@
 
 import json
 from pathlib import Path
-from types import SimpleNamespace
 
 import pyarrow.parquet as pq
 import pytest
@@ -102,7 +101,7 @@ def test_unchanged_view_gets_no_commit(storage, export):
 
 def test_emptied_table_keeps_no_rows_on_disk_and_keeps_other_files(storage, export):
     view, now = RandomView(storage), 0.0
-    exporter = TableExporter(storage, "view", export, 1, clock=lambda: now)
+    exporter = TableExporter(storage, "view", export, 1, monotonic_clock=lambda: now)
     for changes in ({}, {"insert_count": 50}, {"delete_count": 10}, {"delete_count": 40}):
         view.commit_changes(**changes)
         exporter.export_latest_version()
@@ -118,10 +117,24 @@ def test_emptied_table_keeps_no_rows_on_disk_and_keeps_other_files(storage, expo
         assert read_rows(export).shape == (0, 3)
 
 
-def test_files_are_collected_after_a_clock_that_was_ahead_is_corrected(storage, export, monkeypatch):
-    monkeypatch.setattr("crossfeed.export.table_log.time", SimpleNamespace(monotonic=lambda: now % 86_400))
+def test_files_are_collected_although_no_exporter_runs_for_the_whole_retention(storage, export):
+    view, now = RandomView(storage), 0.0
+    for changes in ({"insert_count": 50}, {"delete_count": 50}, *[{}] * 10):
+        view.commit_changes(**changes)
+        TableExporter(storage, "view", export, 1).export_latest_version()
+    for epoch in (2, 3):
+        assert get_size(export, "*.parquet")
+        exporter = TableExporter(storage, "view", export, epoch, monotonic_clock=lambda: now)  # noqa: B023
+        now += 200
+        exporter.export_latest_version()
+    assert not get_size(export, "*.parquet")
+
+
+def test_files_are_collected_after_a_clock_that_was_ahead_is_corrected(storage, export):
     view, now = RandomView(storage), 86_400.0
-    exporter = TableExporter(storage, "view", export, 1, clock=lambda: now)
+    exporter = TableExporter(
+        storage, "view", export, 1, clock=lambda: now, monotonic_clock=lambda: now % 86_400
+    )
     view.commit_changes(insert_count=50)
     exporter.export_latest_version()
     view.commit_changes(delete_count=50)
@@ -141,6 +154,20 @@ def test_clock_that_is_briefly_behind_expires_no_version(storage, export):
     for offset in (-30_000, 30_000):
         now += offset
         exporter.export_latest_version()
+    assert read_with_deltalake(export, 0).num_rows == 1
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_clock_that_steps_forward_expires_no_version(storage, export, has_takeover):
+    view, now = RandomView(storage), 86_400.0
+    exporter = TableExporter(storage, "view", export, 1, clock=lambda: now)
+    for _ in range(12):
+        view.commit_changes(insert_count=1)
+        exporter.export_latest_version()
+    now += 30_000
+    if has_takeover:
+        exporter = TableExporter(storage, "view", export, 2, clock=lambda: now)
+    exporter.export_latest_version()
     assert read_with_deltalake(export, 0).num_rows == 1
 
 

@@ -39,6 +39,7 @@ class TableExporter:
         epoch: int,
         limits: FileLimits | None = None,
         clock: Callable[[], float] = time.time,
+        monotonic_clock: Callable[[], float] = time.monotonic,
     ) -> None:
         def claim(stored: ExportRecord | None) -> ExportRecord:
             if stored and stored.epoch > epoch:
@@ -51,6 +52,9 @@ class TableExporter:
         self._limits = limits or FileLimits()
         self._clock = clock
         self._record = OwnedRecord.acquire(storage.metadata, get_export_key(config.url), ExportRecord, claim)
+        self._monotonic_clock = monotonic_clock
+        retention_time = self._record.value.retention_time or self._record.value.pinned_at or time.time()
+        self._retention_offset = retention_time - monotonic_clock()
         self._log: TableLog | None = None
         self._index: RowIndex | None = None
         self._flat_view: StoredFlatView | None = None
@@ -84,11 +88,16 @@ class TableExporter:
         now, record = self._clock(), self._record.value
         self._failing_since = self._failing_since or now
         pins = record.pins if now - self._failing_since < self.config.max_outage_seconds else {}
-        self._record.write(replace(record, pins=pins, error=message))
+        self._record.write(
+            replace(record, pins=pins, error=message, retention_time=self._get_retention_time())
+        )
 
     def _record_success(self, view: ViewRecord, complete_at: float) -> None:
         """The manifest also advances without a commit, when compaction is all that has changed it."""
-        record, self._failing_since = self._record.value, None
+        record, self._failing_since = (
+            replace(self._record.value, retention_time=self._get_retention_time()),
+            None,
+        )
         assert record.head is not None
         head, pins = replace(record.head, manifest=view.manifest), {view.build: view.manifest.sequence}
         self._record.write(
@@ -97,11 +106,18 @@ class TableExporter:
             )
         )
 
+    def _get_retention_time(self) -> float:
+        return self._retention_offset + self._monotonic_clock()
+
     def _open_log(self) -> TableLog:
         if self._log is None or not self._log.is_intact():
             self._log = self._index = self._flat_view = None
             self._log = TableLog(
-                TableLocation(self.config), self._record, self.config.retention_seconds, self._clock
+                TableLocation(self.config),
+                self._record,
+                self.config.retention_seconds,
+                self._clock,
+                self._get_retention_time,
             )
         self._log.publish_head()
         return self._log

@@ -19,7 +19,6 @@ successor inherits the marker, so it is deleted only after a fenced write has gi
 
 import math
 import re
-import time
 from collections.abc import Callable, Iterator, Sequence
 from uuid import UUID, uuid4
 
@@ -59,7 +58,7 @@ _LOG_FILE_PATTERN = re.compile(rf"{LOG_DIRECTORY}/(\d{{20}})\.")
 
 
 class _Checkpoint(msgspec.Struct, frozen=True, array_like=True):
-    """`created_at` is a Unix time by which readers could see the version `number`."""
+    """`created_at` is an `ExportRecord.retention_time` by which readers could see the version `number`."""
 
     number: int
     created_at: float
@@ -82,7 +81,8 @@ class TableLog:
         location: TableLocation,
         record: OwnedRecord[ExportRecord],
         retention_seconds: float,
-        clock: Callable[[], float] = time.time,
+        clock: Callable[[], float],
+        get_retention_time: Callable[[], float],
     ) -> None:
         self.store = location.store
         self.head: TableVersion | None = None
@@ -90,18 +90,22 @@ class TableLog:
         self._record = record
         self._retention_seconds = retention_seconds
         self._clock = clock
+        self._get_retention_time = get_retention_time
         self._checkpoints: list[_Checkpoint] = []
-        self._first_seen_at: dict[int, float] = {}  # Monotonic times, by checkpoint number.
         self._collected_number = 0
         self._unpublished_commit: bytes | None = None
         self._claim_location()
         if head := record.value.head:
             state = self._read_state(head.state_name)
-            self.head, self._checkpoints = state.version, list(state.checkpoints)
+            self.head, now = state.version, get_retention_time()
+            # An earlier release may have stored a time from a system clock that was ahead.
+            self._checkpoints = [
+                replace(item, created_at=min(item.created_at, now)) for item in state.checkpoints
+            ]
             self._unpublished_commit = state.commit
             pointer = location.read_optional(LAST_CHECKPOINT_NAME)
             if pointer and msgspec.json.decode(pointer)["version"] == head.table_version:
-                self._checkpoints.append(_Checkpoint(head.table_version, clock(), head.state_name))
+                self._checkpoints.append(_Checkpoint(head.table_version, now, head.state_name))
 
     def is_intact(self) -> bool:
         """Return whether the location still holds this table."""
@@ -166,7 +170,7 @@ class TableLog:
             min_interval = self._retention_seconds / _COLLECTION_COUNT
             if len(kept) > 1 and 0 <= kept[-1].created_at - kept[-2].created_at < min_interval:
                 kept.pop()
-            kept.append(_Checkpoint(head.table_version, self._clock(), head.state_name))
+            kept.append(_Checkpoint(head.table_version, self._get_retention_time(), head.state_name))
 
     def collect_garbage(self) -> None:
         """Delete the versions before the newest checkpoint that is older than `retention_seconds`."""
@@ -192,11 +196,7 @@ class TableLog:
         return self.head.number + 1 if self.head else 0
 
     def _has_expired(self, checkpoint: _Checkpoint) -> bool:
-        """If `created_at` is in the future, either clock may be wrong, so the monotonic one gives the age."""
-        age, now = self._clock() - checkpoint.created_at, time.monotonic()
-        if age < 0:
-            self._first_seen_at.setdefault(checkpoint.number, now)
-        return max(age, now - self._first_seen_at.get(checkpoint.number, now)) >= self._retention_seconds
+        return self._get_retention_time() - checkpoint.created_at >= self._retention_seconds
 
     def _claim_location(self) -> None:
         table_id = next(filter(self._location.is_owned_by, self._record.value.list_table_ids()), None)

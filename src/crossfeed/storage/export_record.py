@@ -38,6 +38,8 @@ class ExportRecord(msgspec.Struct, frozen=True):
         error: Why the last attempt failed.
         missing_heads: By table id, the last version of each table that has disappeared from the location.
             Its volume may only have been unmounted.
+        retention_time: The clock by which versions expire. It starts as a Unix time, and advances by the
+            monotonic time for which an exporter runs, so no wrong system clock can shorten the retention.
     """
 
     epoch: int
@@ -48,6 +50,7 @@ class ExportRecord(msgspec.Struct, frozen=True):
     complete_at: float | None = None
     error: str | None = None
     missing_heads: dict[str, ExportedVersion] = {}
+    retention_time: float = 0.0
 
     def list_table_ids(self) -> list[str]:
         return [self.table_id, *self.missing_heads]
@@ -60,7 +63,9 @@ class ExportRecord(msgspec.Struct, frozen=True):
             if len(heads) >= _MAX_MISSING_TABLE_COUNT:
                 del heads[min(heads, key=lambda key: heads[key].table_version)]
             heads[self.table_id] = self.head
-        return ExportRecord(self.epoch, table_id, head, missing_heads=heads)
+        return ExportRecord(
+            self.epoch, table_id, head, missing_heads=heads, retention_time=self.retention_time
+        )
 
 
 def get_export_key(url: str) -> str:
