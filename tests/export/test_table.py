@@ -22,7 +22,7 @@ def test_retained_versions_stay_exact_through_compaction_and_garbage_collection(
     view.commit_changes(2000)
     for step in range(18):
         if step % 7 == 0:
-            exporter = TableExporter(storage, "view", export, step, FileLimits(500), lambda: now)  # noqa: B023
+            exporter = TableExporter(storage, "view", export, step, FileLimits(500), *[lambda: now] * 2)  # noqa: B023
         now += 50
         view.commit_changes(20, 100, 20, changed_customer=step % 5 if step % 3 == 0 else None)
         view.commit_changes(5, 50, 5)
@@ -55,7 +55,7 @@ def test_checkpoint_has_the_tombstones_that_have_not_expired(storage, export):
     view.commit_changes(2000)
     for step in range(25):
         if step % 5 == 0:
-            exporter = TableExporter(storage, "view", export, step, FileLimits(500), lambda: now)  # noqa: B023
+            exporter = TableExporter(storage, "view", export, step, FileLimits(500), *[lambda: now] * 2)  # noqa: B023
         now += 35
         view.commit_changes(5, 50, 5)
         exporter.export_latest_version()

@@ -139,7 +139,7 @@ def _check_export(config: Config, view_name: str, storage: PipelineStorage | Non
         record = read_export_records(storage.metadata, config).get(view_name) if storage else None
         location = TableLocation(export)
         if not (record and any(map(location.is_owned_by, record.list_table_ids()))):
-            location.check_unused()
+            location.check_unused(record)
     _add_default_hint(result, _BUCKET_HINT.format(f"views.{view_name}.export"))
     return result
 

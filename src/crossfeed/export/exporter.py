@@ -3,6 +3,7 @@
 import logging
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from uuid import uuid4
 
 import pyarrow as pa
@@ -119,6 +120,9 @@ class TableExporter:
                 self._clock,
                 self._get_retention_time,
             )
+        if self._record.value.error:  # The location may be full.
+            with suppress(TransientError):
+                self._log.reclaim_space()
         self._log.publish_head()
         return self._log
 

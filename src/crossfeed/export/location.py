@@ -13,6 +13,7 @@ from uuid import UUID
 
 from crossfeed.config.export import ExportConfig
 from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.storage.export_record import ExportRecord
 from crossfeed.storage.object_store import (
     LocalObjectStore,
     ObjectNotFoundError,
@@ -48,8 +49,17 @@ def create_file_id(table_id: str, version: int) -> UUID:
 
 def parse_file_version(table_id: str, name: str) -> int | None:
     """Return the table version that the file `name` was written for, or None if it is not the table's."""
-    match = _FILE_ID_PATTERN.search(name)
+    match = None if name.startswith(_MARKER_PREFIX) else _FILE_ID_PATTERN.search(name)
     return int(match[0][-10:], 16) if match and match[0].startswith(table_id[:8]) else None
+
+
+def is_uncommitted(record: ExportRecord, name: str) -> bool:
+    """Return whether the file `name` was written for a table of `record`, for a version after its last."""
+    return any(
+        number is not None and (head is None or number > head.table_version)
+        for table_id, head in [(record.table_id, record.head), *record.missing_heads.items()]
+        for number in [parse_file_version(table_id, name)]
+    )
 
 
 class TableLocation:
@@ -72,14 +82,22 @@ class TableLocation:
     def is_owned_by(self, table_id: str) -> bool:
         return self.read_optional(_MARKER_PREFIX + table_id) is not None
 
-    def check_unused(self) -> None:
-        """Raise `ConfigError` if the location is not empty."""
+    def list_files(self) -> list[str]:
+        return sorted(name.removeprefix("./") for name in self.store.list_names(""))
+
+    def check_unused(self, record: ExportRecord | None) -> list[str]:
+        """Return the uncommitted files of `record`. Raise `ConfigError` if the location has any other."""
         names = {name for name in self._list_entries() if not _IGNORED_NAME_PATTERN.match(name)}
+        if PRIVATE_DIRECTORY in names:
+            names = names.union(self.store.list_names(PRIVATE_DIRECTORY)) - {PRIVATE_DIRECTORY}
+        leftover_names = [name for name in names if record and is_uncommitted(record, name)]
+        names.difference_update(leftover_names)
         # A listing can be incomplete, so the files that identify a table are also asked for by name.
         if names := names or set(filter(self.read_optional, (get_commit_name(0), LAST_CHECKPOINT_NAME))):
             is_table = any(name.startswith(LOG_DIRECTORY) for name in names)
             contents = "a Delta Lake table" if is_table else f"files, such as {min(names)!r},"
             raise ConfigError(f"{self.url} holds {contents} that this pipeline did not write", RESET_HINT)
+        return leftover_names
 
     def claim(self, table_id: str) -> None:
         """Mark the unused location as that of `table_id`."""

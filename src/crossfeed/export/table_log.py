@@ -11,6 +11,8 @@ So a paused predecessor can write only files that nothing refers to, or the same
 
 A file that was written for version N, and is not in a committed version C >= N, is in no later version
 either. So any exporter, even a fenced one, may delete it once the versions before C have expired.
+A file that was written for a version after the head may be a successor's. So it is deleted only if a fenced
+write succeeds after the file was listed.
 
 A pipeline claims a location by writing a marker with the table's id, and looks for other markers before its
 first commit. So of two pipelines that claim it at once, at least one sees the other, and withdraws. A
@@ -43,6 +45,7 @@ from crossfeed.export.location import (
     create_file_id,
     get_checkpoint_name,
     get_commit_name,
+    is_uncommitted,
     parse_file_version,
 )
 from crossfeed.model.errors import ConfigError, TransientError
@@ -93,6 +96,7 @@ class TableLog:
         self._get_retention_time = get_retention_time
         self._checkpoints: list[_Checkpoint] = []
         self._collected_number = 0
+        self._last_published: _Checkpoint | None = None  # It need not have a checkpoint file.
         self._unpublished_commit: bytes | None = None
         self._claim_location()
         if head := record.value.head:
@@ -154,7 +158,9 @@ class TableLog:
             raise ConfigError(
                 f"another writer has committed version {self.head.number} of {self._location.url}", RESET_HINT
             )
-        self._unpublished_commit = None
+        self._unpublished_commit, head = None, self._record.value.head
+        assert head is not None
+        self._last_published = _Checkpoint(head.table_version, self._get_retention_time(), head.state_name)
 
     def write_checkpoint_if_due(self) -> None:
         """Versions expire only up to a checkpoint, so a table that rarely changes also gets one by age."""
@@ -177,19 +183,32 @@ class TableLog:
         expired = list(filter(self._has_expired, self._checkpoints))
         if not expired or (oldest := expired[-1]).number <= self._collected_number:
             return
-        names = sorted(name.removeprefix("./") for name in self.store.list_names(""))
-        # Without its state object, a predecessor has already collected past this checkpoint.
+        names = self._location.list_files()
+        # The log goes first, so that no reader starts on a version whose files are disappearing.
+        self.store.delete(
+            [n for n in names if (match := _LOG_FILE_PATTERN.match(n)) and int(match[1]) < oldest.number]
+        )
+        self._delete_replaced_files(oldest, names)
+        del self._checkpoints[: self._checkpoints.index(oldest)]
+        self._collected_number = oldest.number
+
+    def reclaim_space(self) -> None:
+        """Delete the files of failed attempts and expired versions. Writes nothing to the location."""
+        names, record = self._location.list_files(), self._record.value
+        self._record.write(record)
+        self.store.delete([name for name in names if is_uncommitted(record, name)])
+        self.collect_garbage()
+        if self._last_published and self._has_expired(self._last_published):
+            self._delete_replaced_files(self._last_published, names)
+
+    def _delete_replaced_files(self, oldest: _Checkpoint, names: Sequence[str]) -> None:
+        """Delete those of `names`, outside the log, that only the versions before `oldest` need."""
+        # Without its state object, an earlier collection has already gone past this version.
         if oldest.state_name in names:
             version = self._read_state(oldest.state_name).version
             live_names = {oldest.state_name}.union(*(file.list_object_names() for file in version.files))
-            # The log goes first, so that no reader starts on a version whose files are disappearing.
-            self.store.delete(
-                [n for n in names if (match := _LOG_FILE_PATTERN.match(n)) and int(match[1]) < oldest.number]
-            )
             numbers = {name: parse_file_version(version.table_id, name) for name in set(names) - live_names}
             self.store.delete([name for name, n in numbers.items() if n is not None and n <= oldest.number])
-        del self._checkpoints[: self._checkpoints.index(oldest)]
-        self._collected_number = oldest.number
 
     @property
     def _next_number(self) -> int:
@@ -201,9 +220,10 @@ class TableLog:
     def _claim_location(self) -> None:
         table_id = next(filter(self._location.is_owned_by, self._record.value.list_table_ids()), None)
         if table_id is None:
-            self._location.check_unused()
+            leftover_names = self._location.check_unused(self._record.value)
             if self._record.value.head:  # The user has deleted the table, or its volume is not mounted.
                 self._replace_table_id()
+                self.store.delete(leftover_names)
             self._location.claim(self._record.value.table_id)
         elif table_id != self._record.value.table_id:
             self._record.write(self._record.value.switch_table(table_id))

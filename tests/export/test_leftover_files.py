@@ -1,0 +1,88 @@
+"""The files of failed attempts, and the collection of garbage while no commit succeeds."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from crossfeed.export.data_files import FileWriter
+from crossfeed.export.exporter import TableExporter
+from crossfeed.export.table_log import TableLog
+from crossfeed.model.errors import ConfigError, FencedError, TransientError
+from tests.export.readers import count_text_rows, read_with_deltalake
+from tests.export.views import RandomView
+
+
+def list_data_files(export):
+    return set(Path(export.url).glob("*.parquet"))
+
+
+def check_rows(export, view):
+    assert count_text_rows(read_with_deltalake(export)) == count_text_rows(view.expected[view.version])
+
+
+def fail_commit(*arguments):
+    raise TransientError("No space left on device")
+
+
+@pytest.fixture
+def view(storage, export):
+    """A view with two exported versions, which share no file, and a third that is not exported."""
+    view, exporter = RandomView(storage), TableExporter(storage, "view", export, 1)
+    for delete_count in (0, 50):
+        view.commit_changes(delete_count=delete_count)
+        view.commit_changes(insert_count=50)
+        exporter.export_latest_version()
+    view.commit_changes(insert_count=50)
+    return view
+
+
+def test_failing_export_deletes_its_expired_and_uncommitted_files(storage, view, export, monkeypatch):
+    now, committed_files = 0, list_data_files(export)
+    exporter = TableExporter(storage, "view", export, 2, monotonic_clock=lambda: now)
+    with monkeypatch.context() as patches:
+        patches.setattr(TableLog, "commit", fail_commit)
+        for elapsed_seconds, committed_count in ((0, 2), (299, 2), (2, 1)):
+            now += elapsed_seconds
+            with pytest.raises(TransientError, match="No space"):
+                exporter.export_latest_version()
+            exporter.record_failure("No space")
+            files = list_data_files(export)
+            assert (len(files & committed_files), len(files - committed_files)) == (committed_count, 1)
+            assert read_with_deltalake(export).num_rows == 50
+    TableExporter(storage, "view", export, 3).export_latest_version()
+    check_rows(export, view)
+
+
+def test_fenced_exporter_keeps_the_files_of_its_successor(storage, view, export):
+    predecessor = TableExporter(storage, "view", export, 2)
+    predecessor.record_failure("No space")
+    TableExporter(storage, "view", export, 3).export_latest_version()
+    with pytest.raises(FencedError):
+        predecessor.export_latest_version()
+    check_rows(export, view)
+
+
+def test_location_that_is_emptied_during_a_commit_is_exported_anew(storage, view, export, monkeypatch):
+    def delete_table_and_write(*arguments):
+        shutil.rmtree(export.url)
+        return write_rows(*arguments)
+
+    exporter, write_rows = TableExporter(storage, "view", export, 2), FileWriter.write_rows
+    with monkeypatch.context() as patches, pytest.raises(TransientError, match="was deleted"):
+        patches.setattr(FileWriter, "write_rows", delete_table_and_write)
+        exporter.export_latest_version()
+    [leftover_path] = list_data_files(export)
+    exporter.export_latest_version()
+    check_rows(export, view)
+    assert not leftover_path.exists()
+
+
+def test_committed_files_without_their_log_are_refused_and_kept(storage, view, export):
+    """They may be the start of a restore."""
+    files = list_data_files(export)
+    for path in set(Path(export.url).iterdir()) - files:
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    with pytest.raises(ConfigError, match="holds files"):
+        TableExporter(storage, "view", export, 2).export_latest_version()
+    assert list_data_files(export) == files
