@@ -5,7 +5,10 @@ that the log does not write in `(P, H]` was the same in the source all that time
 mirror is wrong. A value that the log does write is replaced in a later version, whatever the mirror holds.
 So a difference is dropped exactly if the log writes that column of that row, or inserts or deletes the row.
 
-A log of net changes omits a value that changes and changes back between two checkpoints, and a commit may
+A log of net changes has whole rows, which capture may build from its own, equally wrong copy. There, an
+update counts as a write only of the columns in which it differs from the mirror.
+
+Such a log also omits a value that changes and changes back between two checkpoints, and a commit may
 be in a log before queries see it. Therefore the source is read again, and a row is reported only if it
 differs every time, until several reads in a row have cleared no further row.
 """
@@ -53,6 +56,7 @@ class MirrorCheck:
         table = needed_rows.table
         table = table if table.primary_key else build_weighted_schema(table)
         self._needed_rows = needed_rows
+        self._compares_logged_values = bool(needed_rows.table.primary_key) and not source.logs_every_write
         self._database = database
         self._source = source
         self._table = table
@@ -96,7 +100,8 @@ class MirrorCheck:
         earlier = "" if is_first_read else f"SEMI JOIN suspects ON {self._format_key_match('latest')}"
         self._database.execute(
             f"CREATE OR REPLACE TABLE suspects AS SELECT * FROM latest {earlier} "
-            f"WHERE kind NOT IN ('missing', 'extra') OR ({self._needed_rows.condition})"
+            f"WHERE (kind <> 'missing' OR ({self._needed_rows.condition})) "
+            f"AND (kind <> 'extra' OR ({self._needed_rows.predicate_condition}))"
         )
 
     def _build_suspects(self, part: RowDifferences) -> Iterator[pa.Table]:
@@ -120,9 +125,17 @@ class MirrorCheck:
         definitions = define_columns(self._table.columns)
         columns = [definitions[index] for index in self._key_indexes]
         columns += [f"w{index} BOOLEAN" for index in self._indexes]
+        conditions = [f"w{index}" for index in self._indexes]
+        if self._compares_logged_values:
+            columns += ["is_update BOOLEAN", *define_columns(self._table.columns, "v")]
+            conditions = [
+                f"w{i} AND (kind <> 'changed' OR NOT is_update OR v{i}::TEXT IS DISTINCT FROM m{i}::TEXT)"
+                for i in self._indexes
+            ]
         self._database.execute(f"CREATE OR REPLACE TABLE writes ({', '.join(columns)})")
         insert_rows(self._database, "writes", coalesce_tables(self._list_writes(log)))
-        written = ", ".join(f"bool_or(w{index}) AS w{index}" for index in self._indexes)
+        written = ", ".join(f"bool_or({condition}) AS w{index}" for index, condition in enumerate(conditions))
+        keys = ", ".join(f"writes.c{index}" for index in self._key_indexes)
         # A write to one of these columns can make a whole row needed, or no longer needed.
         deciding = [f"w{self._names.index(name)}" for name in self._needed_rows.column_names]
         has_crossed = f"kind IN ('missing', 'extra') AND ({' OR '.join(deciding) or 'false'})"
@@ -131,8 +144,10 @@ class MirrorCheck:
             f"""
             CREATE OR REPLACE TABLE suspects AS SELECT * FROM (
                 SELECT suspects.* REPLACE ({remaining})
-                FROM suspects LEFT JOIN (SELECT {self._keys}, {written} FROM writes GROUP BY ALL) AS written
-                ON {self._format_key_match("written")}
+                FROM suspects LEFT JOIN (
+                    SELECT {keys}, {written} FROM writes JOIN suspects ON {self._format_key_match("writes")}
+                    GROUP BY ALL
+                ) AS written ON {self._format_key_match("written")}
             ) WHERE kind = 'repeated' OR {" OR ".join(f"d{index}" for index in self._indexes)}
             """
         )
@@ -147,10 +162,17 @@ class MirrorCheck:
             is_move = changes.operations == Operation.MOVE
             is_update = changes.operations == Operation.UPSERT
             is_kept = [is_update & changes.unchanged.get(name, False) for name in self._names]
-            yield _build_table([*changes.rows.select(self._table.key_names).columns, *~np.array(is_kept)])
+            values = []
+            if self._compares_logged_values:
+                values = [
+                    pa.array(is_update),
+                    *changes.conform_to(self._table).rows.select(self._names).columns,
+                ]
+            keys = changes.rows.select(self._table.key_names)
+            yield _build_table([*keys.columns, *~np.array(is_kept), *values])
             if changes.old_keys is not None:
-                old_keys = changes.old_keys.select(self._table.key_names).filter(is_move)
-                yield _build_table([*old_keys.columns, *np.ones((len(self._names), len(old_keys)), np.bool_)])
+                keys = changes.old_keys.select(self._table.key_names)
+                yield _build_table([*keys.columns, *np.ones_like(is_kept), *values]).filter(is_move)
 
     def _format_key_match(self, name: str) -> str:
         return " AND ".join(f"suspects.c{i} IS NOT DISTINCT FROM {name}.c{i}" for i in self._key_indexes)

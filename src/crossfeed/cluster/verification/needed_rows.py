@@ -14,11 +14,15 @@ from crossfeed.model.schema import TableSchema
 
 @dataclass(frozen=True)
 class NeededRows:
-    """`condition` is SQL in which `c{i}` is the column of `table` with index i. It reads `column_names`."""
+    """`condition` is SQL in which `c{i}` is the column of `table` with index i. It reads `column_names`.
+
+    `predicate_condition` omits the semijoin. A stored row that satisfies it can join later, so it must exist.
+    """
 
     table: TableSchema
     condition: str
     column_names: list[str]
+    predicate_condition: str
 
 
 def define_needed_rows(
@@ -28,10 +32,8 @@ def define_needed_rows(
     table = replace(mirror.table, predicate=() if path == "mirror" else mirror.predicate)
     names = {column.name: f"c{index}" for index, column in enumerate(table.columns)}
     predicate = accept_error_cells(table.predicate, names)
-    condition, column_names = (
-        format_predicate(predicate, names.__getitem__),
-        list_predicate_columns(predicate),
-    )
+    condition = predicate_condition = format_predicate(predicate, names.__getitem__)
+    column_names = list_predicate_columns(predicate)
     if path == "lookup" and (semijoin := mirror.semijoin):
         columns = plan.get_columns(semijoin.relation)
         other_names = {column.name: f"r{index}" for index, column in enumerate(columns)}
@@ -45,4 +47,4 @@ def define_needed_rows(
             alternatives.append(format_predicate(key_errors, names.__getitem__))
         condition += f" AND ({' OR '.join(alternatives)})"
         column_names += semijoin.columns
-    return NeededRows(table, condition, column_names)
+    return NeededRows(table, condition, column_names, predicate_condition)

@@ -1,0 +1,88 @@
+"""`crossfeed verify` on wrong rows that the log keeps writing, or that no row of the view needs."""
+
+import pytest
+
+from crossfeed.cluster.verification.verifier import verify_view
+from crossfeed.config.loader import load_config
+from crossfeed.storage.pipeline_storage import open_storage
+from crossfeed.testbed.servers import PostgresServer
+from tests.background import run_repeatedly
+from tests.cli.support import execute_sql
+from tests.rebuild.support import ObservedPipeline
+from tests.sources.valkey.support import build_server, connect
+
+CONFIG = """
+storage.url = "data"
+views.tiers.sql = "SELECT id, tier, points FROM crm.tiers"
+views.cities.sql = "SELECT o.id, s.city FROM erp.orders o LEFT JOIN tms.sites s ON s.id = o.site_id"
+sources.erp = {{ type = "postgres", urls = ["{0}"] }}
+sources.tms = {{ type = "postgres", urls = ["{0}"], access = "lookup" }}
+[sources.crm]
+type = "valkey"
+urls = ["{1}"]
+tables.tiers.key_pattern = "tier:{{id}}"
+tables.tiers.columns = {{ id = "BIGINT", tier = "VARCHAR", points = "BIGINT" }}
+"""
+SCHEMA_SQL = """
+CREATE TABLE orders (id int PRIMARY KEY, site_id int); INSERT INTO orders VALUES (1, 1), (2, 2), (3, -3);
+CREATE TABLE sites (id int PRIMARY KEY, city text); INSERT INTO sites SELECT generate_series(1, 1000), 'Oslo'
+"""
+# PostgreSQL writes no log for a table that is marked as unlogged.
+UNLOGGED_SQL = """
+UPDATE pg_class SET relpersistence = 'u' WHERE oid = 'sites'::regclass;
+DELETE FROM sites WHERE id = 2; INSERT INTO sites VALUES (-3, 'Faro');
+UPDATE pg_class SET relpersistence = 'p' WHERE oid = 'sites'::regclass
+"""
+UNLOGGED_SCRIPT = """
+redis.set_repl(redis.REPL_NONE)
+redis.call('HSET', 'tier:1', 'tier', 'gold') redis.call('HSET', 'tier:2', 'points', 1000000)
+"""
+
+
+@pytest.fixture(scope="module")
+def examples(tmp_path_factory):
+    """The rows that `verify` reports, by view name."""
+
+    def increment_points():
+        for index in range(3):
+            client.hincrby(f"tier:{index}", "points")
+
+    def list_examples(view_name):
+        results = verify_view(config := load_config(path), open_storage(config), view_name, 60)
+        return [example for result in results for item in result.differences for example in item.examples]
+
+    directory = tmp_path_factory.mktemp("verify")
+    with PostgresServer(directory / "postgres") as postgres, build_server(directory / "valkey") as valkey:
+        client, path = connect(valkey), directory / "crossfeed.toml"
+        path.write_text(CONFIG.format(postgres.url, valkey.url))
+        execute_sql(postgres.url, SCHEMA_SQL)
+        increment_points()
+        with ObservedPipeline(path, worker_count=1) as pipeline:
+            for view_name in ("tiers", "cities"):
+                pipeline.wait_for_status(view_name, "fresh")
+            execute_sql(postgres.url, "DELETE FROM orders WHERE id > 1")
+            pipeline.wait_for(lambda: pipeline.query("SELECT id FROM cities") == [(1,)])
+            execute_sql(postgres.url, UNLOGGED_SQL)
+            client.eval(UNLOGGED_SCRIPT, 0)
+            with run_repeatedly(increment_points, 0.005):
+                return {view_name: list_examples(view_name) for view_name in ("tiers", "cities")}
+
+
+def test_wrong_field_is_found_although_the_log_repeats_it(examples):
+    assert examples["tiers"][:1] == ['id = 1: tier is NULL in the mirror and "gold" in the source']
+
+
+def test_deleted_row_is_found_although_its_key_has_no_reference(examples):
+    assert set(examples["cities"]) - {"id = -3"} == {"id = 2"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a worker knows which keys are cached")
+def test_inserted_row_is_found_for_a_cached_key_without_a_reference(examples):
+    assert "id = -3" in examples["cities"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the log has a new, wrong value at every checkpoint"
+)
+def test_wrong_counter_is_found_while_it_is_incremented(examples):
+    assert any(example.startswith("id = 2: points") for example in examples["tiers"])
