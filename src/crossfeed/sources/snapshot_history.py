@@ -138,9 +138,13 @@ class SnapshotHistory(Generic[SnapshotT]):
             return next((high_offset for high_offset in offsets if high_offset > self._rejected_offset), None)
 
     def reject_snapshot(self, table_name: str, snapshot: SnapshotT) -> None:
-        """Record that the table cannot be read in `snapshot` or before. Other tables still can."""
+        """Record that the table cannot be read in `snapshot` or before. Other tables still can.
+
+        The DDL may also follow every later snapshot so far, so a first rejection includes those.
+        """
         with self._lock:
-            self._rejected_offset = max(self._rejected_offset, snapshot.high_offset)
+            if snapshot.high_offset > self._rejected_offset:
+                self._rejected_offset = max(item.high_offset for item in (snapshot, *self._snapshots))
             self._pins = {key: basis for key, basis in self._pins.items() if key[0] != table_name}
 
     def list_needed_snapshots(self) -> list[SnapshotT]:

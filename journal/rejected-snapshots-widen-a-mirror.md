@@ -1,0 +1,15 @@
+# Harmless DDL beside a late log made a lookup mirror full
+
+**Found by:** an independent tester of this release's fixes.
+
+**Symptom:** With the log 8 s late, `CREATE UNIQUE INDEX` or `VACUUM FULL` caused a repair that read the whole table, "because a version took longer than the source keeps the history".
+
+**Cause:** Every snapshot within the log's delay preceded the DDL, and a failed lookup rejected only one. Each rejection looked to the coordinator like a history
+that had passed a slow version, and three in a row widen the mirror.
+
+**Fix:** A rejection covers all snapshots taken so far. The history then starts beyond the log, for which the view waits. A retry on a snapshot that is already
+rejected extends nothing, since the log would otherwise never reach the start.
+
+**Cost:** Lookups can wait for the log's whole delay, even if an earlier snapshot followed the DDL.
+
+**Test:** `test_one_rejection_covers_all_snapshots_that_may_precede_the_ddl`
