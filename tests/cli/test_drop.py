@@ -96,18 +96,21 @@ def test_drop_of_cluster_keeps_other_pipelines_keys_and_objects(tmp_path, create
 
 
 @pytest.mark.parametrize("has_metadata", [True, False])
-def test_abandoned_source_releases_its_reachable_shards(tmp_path, create_database, has_metadata):
+@pytest.mark.parametrize("previous_shard", [1, 0])
+def test_abandoned_source_releases_its_reachable_shards(
+    tmp_path, create_database, has_metadata, previous_shard
+):
     urls, views = [create_database(), create_database()], {"east_orders": VIEWS["east_orders"]}
     config_path = write_config(tmp_path, {"east": '", "'.join(urls)}, views)
     with Pipeline(config_path, worker_count=1) as pipeline:
         fetch_view_rows(pipeline, "east_orders")
     for path in () if has_metadata else (tmp_path / "data").glob("metadata.sqlite3*"):
         path.unlink()
-    closed_port = PortReservation()
-    write_config(tmp_path, {"east": f'postgresql://127.0.0.1:{closed_port.port}/db", "{urls[1]}'}, views)
+    closed_port, live_url = PortReservation(), urls[previous_shard]
+    write_config(tmp_path, {"east": f'postgresql://127.0.0.1:{closed_port.port}/db", "{live_url}'}, views)
     result = run_command("drop", config_path, "--yes", "--abandon-source", "east")
     assert result.returncode == 0, result.stdout
-    assert list_replication_objects(urls[1]) == []
+    assert list_replication_objects(live_url) == []
     assert [f"Abandoned source 'east' shard {shard}" in result.stdout for shard in (0, 1)] == [True, False]
 
 

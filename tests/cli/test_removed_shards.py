@@ -95,7 +95,8 @@ def test_slots_are_released_after_urls_are_swapped_while_stopped(tmp_path, creat
         assert list_shard_suffixes() == [[], []]
 
 
-def test_old_slot_is_released_if_its_server_is_down_while_urls_are_swapped(tmp_path):
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_old_slot_is_released_if_its_server_is_down_while_urls_are_swapped(tmp_path, has_restart):
     def create_pipeline(urls):
         path = write_config(tmp_path, {"east": '", "'.join(urls)}, {"ids": "SELECT id FROM east.orders"})
         return ObservedPipeline(path, worker_count=1)
@@ -110,7 +111,29 @@ def test_old_slot_is_released_if_its_server_is_down_while_urls_are_swapped(tmp_p
         early.start()
         with create_pipeline([early.url, late.url]) as pipeline:
             pipeline.wait_for(lambda: "may still hold" in pipeline.log_path.read_text())
+            if has_restart:
+                pipeline.wait_for(lambda: pipeline.read_capture("east").checkpoint)
+                pipeline.kill()
+                pipeline.start()
             late.start()
             pipeline.wait_for(
                 lambda: [name[-2:] for name in list_replication_objects(late.url)] == ["_1"] * 2
             )
+
+
+def test_urls_are_swapped_without_a_free_slot(tmp_path):
+    def write_shards(urls):
+        return write_config(tmp_path, {"east": '", "'.join(urls)}, {"ids": "SELECT id FROM east.orders"})
+
+    settings = {"max_replication_slots": 1}
+    with (
+        PostgresServer(tmp_path / "a", settings) as first,
+        PostgresServer(tmp_path / "b", settings) as second,
+    ):
+        for url in (urls := [first.url, second.url]):
+            execute_sql(url, "CREATE TABLE orders (id int PRIMARY KEY)")
+        with ObservedPipeline(write_shards(urls), worker_count=1) as pipeline:
+            pipeline.wait_for_status("ids", "fresh")
+            write_shards(urls[::-1])
+            assert pipeline.reload()
+            pipeline.wait_for(lambda: pipeline.read_generations("ids", "east") == [2, 2])

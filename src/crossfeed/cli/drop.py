@@ -15,7 +15,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.capture.identity import create_previous_source
+from crossfeed.cluster.capture.identity import create_previous_source, drop_logs
 from crossfeed.cluster.capture.retention import abandon_log
 from crossfeed.cluster.damaged_builds import DAMAGED_BUILDS_KEY
 from crossfeed.cluster.lease import LEASE_DURATION
@@ -119,7 +119,7 @@ def _try_drop_lost_pipelines(
             item for item in shard_ids if _is_abandoned(config, catalog, item, abandoned_sources)
         ]
         sources = [catalog.create_source(item) for item in shard_ids if item not in abandoned_ids]
-        if not any(source.holds_log() for source in sources):
+        if not any(source.list_shards_with_logs() for source in sources):
             continue
         confirm_removal(
             f"The metadata store has lost pipeline {pipeline_id}. This removes its objects in "
@@ -129,6 +129,7 @@ def _try_drop_lost_pipelines(
             acquire_file_lock(config.local_directory / "run.lock", "`crossfeed run`")
         for source in sources:
             source.drop()
+            drop_logs(source, lambda shard_id: True)
         for shard_id in abandoned_ids:
             _print_abandoned_shard(pipeline_id, shard_id)
         _delete_objects(config, pipeline_id)
@@ -205,9 +206,10 @@ def _release_shards(
                 _print_abandoned_shard(storage.pipeline_id, shard_id)
             elif source and shard_id.shard < len(source.urls):
                 connector = sources.create_source(shard_id)
+                drop_logs(connector, shard_ids.__contains__)
+                connector.drop()
                 if record and (previous := create_previous_source(connector, record)):
                     previous.drop()
-                connector.drop()
             elif record and record.checkpoint:
                 raise ConfigError(
                     f"source {shard_id.source!r} shard {shard_id.shard} was captured, but is no longer in "

@@ -386,6 +386,10 @@ class Source(ABC, Generic[ConfigT]):
         """Return whether the source retains its log for this pipeline, until `drop`."""
         return False
 
+    def list_shards_with_logs(self) -> list[int]:
+        """Return the shard indexes under which `holds_log` is true for this URL, as after a reordering."""
+        return []
+
     def drop(self, keeps_other_databases: bool = False) -> None:
         """Remove everything that sessions of this pipeline have created in the source.
 

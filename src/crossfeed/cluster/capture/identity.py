@@ -11,23 +11,25 @@ then wait for its repair, and cannot publish the other shard's copy of the rows 
 """
 
 import hashlib
+import logging
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
-from crossfeed.model.errors import ConfigError, LogGapError, TransientError
+from crossfeed.model.errors import ConfigError, DataError, LogGapError, TransientError
 from crossfeed.sources.base import Source
 from crossfeed.sources.identity import check_distinct_shards
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.metadata_store import MetadataStore
-from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.owned_record import OwnedRecord, read_record
 from crossfeed.storage.records import CAPTURE_RECORD_PREFIX, CaptureRecord, ShardId
 
 _CREDENTIALS_PATTERN = re.compile(
     r"(?<=://).*@|(?:password|secret)\w*\s*=\s*(?:'[^']*'|[^&\s]*)", re.IGNORECASE
 )
+_logger = logging.getLogger(__name__)
 
 
 def verify_identity(
@@ -39,7 +41,7 @@ def verify_identity(
     standby, whose route may lead to the right one, gets its turn.
     """
     context, stored = source.context, record.value
-    if stored.checkpoint and _find_previous_url(source, stored):
+    if stored.checkpoint and find_previous_url(source, stored):
         raise LogGapError(f"the previous URL of {context.label} now belongs to another shard")
     is_same_type = stored.source_type == context.config.type
     identity = source.fetch_identity(table_names, stored.checkpoint if is_same_type else None)
@@ -75,14 +77,40 @@ def is_url_edited(url: str, record: CaptureRecord) -> bool:
 
 def create_previous_source(source: Source, record: CaptureRecord) -> Source | None:
     """Return `source` with the URL of its last session, if that has moved to another shard."""
-    if (url := _find_previous_url(source, record)) is None:
-        return None
+    url = find_previous_url(source, record)
+    return None if url is None else _create_source_at(source, source.context.shard, url)
+
+
+def drop_logs(source: Source, is_obsolete: Callable[[ShardId], bool]) -> None:
+    """Release what the database of `source` holds for each shard that `is_obsolete`."""
+    for shard in source.list_shards_with_logs():
+        if is_obsolete(ShardId(source.context.source_name, shard)):
+            _create_source_at(source, shard, source.context.url).drop(keeps_other_databases=True)
+
+
+def drop_logs_of_moved_shards(source: Source, database_id: str, metadata: MetadataStore) -> None:
+    """Call after `verify_identity`, which shows that no other shard is starting a log in this database."""
+
+    def has_left(shard_id: ShardId) -> bool:
+        if shard_id.shard == source.context.shard:
+            return False
+        other = read_record(metadata, shard_id.key, CaptureRecord)
+        return other is not None and (other.checkpoint is None or other.database_id not in ("", database_id))
+
+    try:
+        if len(source.context.config.urls) > 1:
+            drop_logs(source, has_left)
+    except (ConfigError, DataError) as error:
+        _logger.warning("%s may still hold the replication slot of another shard: %s", database_id, error)
+
+
+def _create_source_at(source: Source, shard: int, url: str) -> Source:
     context = source.context
-    config = context.config.model_copy(update={"urls": [url] * len(context.config.urls)})
-    return create_source(context.source_name, context.shard, config, context.pipeline_id, context.meter)
+    config = context.config.model_copy(update={"urls": [url] * max(len(context.config.urls), shard + 1)})
+    return create_source(context.source_name, shard, config, context.pipeline_id, context.meter)
 
 
-def _find_previous_url(source: Source, record: CaptureRecord) -> str | None:
+def find_previous_url(source: Source, record: CaptureRecord) -> str | None:
     """Return the URL of the last session in `record`, if only other shards of `source` have it now."""
     urls_by_digest = {_digest_url(url): url for url in source.context.config.urls}
     del urls_by_digest[_digest_url(source.context.url)]

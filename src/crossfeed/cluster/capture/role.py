@@ -16,6 +16,8 @@ from crossfeed.cluster.capture.counters import CaptureTotals
 from crossfeed.cluster.capture.heads import HeadService
 from crossfeed.cluster.capture.identity import (
     create_previous_source,
+    drop_logs_of_moved_shards,
+    find_previous_url,
     is_url_edited,
     store_database_id,
     verify_identity,
@@ -275,6 +277,7 @@ class _ActiveCapture:
         store = self._node.storage.objects
         names = [table.name for table in tables]
         database_id = verify_identity(self._source, names, self._record, self._node.storage.metadata)
+        drop_logs_of_moved_shards(self._source, database_id, self._node.storage.metadata)
         session = CaptureSession(
             self._source,
             store,
@@ -343,7 +346,9 @@ class _ActiveCapture:
         if is_log_unusable and self._gap_backoff.is_due():
             try:
                 # Another database lacks the tables, and the checkpoint must be kept for the right one.
-                self._source.check_new_log(self._get_tables(views))
+                # But a shard that now has the previous URL may need the capacity of this log's slot.
+                if not find_previous_url(self._source, self._record.value):
+                    self._source.check_new_log(self._get_tables(views))
             except CrossfeedError as cause:
                 self._send_report(f"{error.message}; repair cannot start: {cause}", is_blocked=True)
             else:

@@ -18,6 +18,9 @@ from crossfeed.sources.postgres.connection import (
 from crossfeed.sources.postgres.names import get_object_name
 from crossfeed.sources.postgres.transactions import format_lsn, parse_lsn
 
+_SLOT_SELECTION = (
+    "FROM pg_replication_slots WHERE slot_name = %s AND (database = current_database() OR NOT %s)"
+)
 _FAILOVER_SLOTS_VERSION = 170000
 _FAILOVER_HINT = (
     "To survive a failover, set sync_replication_slots on the standby and "
@@ -101,22 +104,22 @@ def build_divergence_error(label: str, lsn: int) -> LogGapError:
     )
 
 
-def release_slot(connection: Connection) -> None:
+def release_slot(connection: Connection, keeps_other_databases: bool = False) -> None:
     """End the server process that holds the slot, and wait until the slot is inactive."""
     deadline = time.monotonic() + RESPONSE_TIMEOUT_SECONDS
     while connection.query(
-        "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = %s AND active",
-        [get_object_name(connection.context)],
+        f"SELECT pg_terminate_backend(active_pid) {_SLOT_SELECTION} AND active",
+        [get_object_name(connection.context), keeps_other_databases],
     ):
         connection.check_deadline(deadline)
         time.sleep(0.02)
 
 
-def drop_slot(connection: Connection) -> None:
-    release_slot(connection)
+def drop_slot(connection: Connection, keeps_other_databases: bool = False) -> None:
+    release_slot(connection, keeps_other_databases)
     connection.query(
-        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = %s",
-        [get_object_name(connection.context)],
+        f"SELECT pg_drop_replication_slot(slot_name) {_SLOT_SELECTION}",
+        [get_object_name(connection.context), keeps_other_databases],
     )
 
 

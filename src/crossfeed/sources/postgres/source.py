@@ -80,17 +80,21 @@ class PostgresSource(Source[PostgresConfig]):
         compile_result_kernel()
 
     def holds_log(self) -> bool:
-        statement = (
-            "SELECT 1 FROM pg_replication_slots WHERE slot_name = %s AND database = current_database()"
-        )
+        return self.context.shard in self.list_shards_with_logs()
+
+    def list_shards_with_logs(self) -> list[int]:
+        prefix = get_object_name(self.context).rpartition("_")[0]
         with self._connect() as connection:
-            return bool(connection.query(statement, [get_object_name(self.context)]))
+            rows = connection.query(
+                "SELECT slot_name FROM pg_replication_slots "
+                "WHERE slot_name ~ %s AND database = current_database()",
+                [f"^{prefix}_[0-9]+$"],
+            )
+        return [int(name.rpartition("_")[2]) for (name,) in rows]
 
     def drop(self, keeps_other_databases: bool = False) -> None:
-        keeps_slot = keeps_other_databases and not self.holds_log()
         with self._connect() as connection:
-            if not keeps_slot:
-                drop_slot(connection)
+            drop_slot(connection, keeps_other_databases)
             drop_publication(connection)
 
     @contextmanager
