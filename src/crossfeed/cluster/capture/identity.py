@@ -7,7 +7,8 @@ Each capture stores its locations before it reads those of the other shards. Of 
 rows, at least the later one therefore sees the other, and captures nothing.
 
 A capture whose database may now be another's abandons its log before it replaces its locations. Its views
-then wait for its repair, and cannot publish the other shard's copy of the rows beside its own.
+then wait for its repair, and cannot publish the other shard's copy of the rows beside its own. Locations
+change when a server restarts, so a new log also waits for a shard whose URL or slot shows that it was here.
 """
 
 import hashlib
@@ -20,7 +21,7 @@ from msgspec.structs import replace
 
 from crossfeed.model.errors import ConfigError, DataError, LogGapError, TransientError
 from crossfeed.sources.base import Source
-from crossfeed.sources.identity import check_distinct_shards
+from crossfeed.sources.identity import SourceIdentity, check_distinct_shards
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord, read_record
@@ -59,7 +60,7 @@ def verify_identity(
             raise LogGapError(f"the edited URL of {context.label} leads to another database")
         if stored.locations != identity.locations:
             record.write(replace(stored, locations=identity.locations))
-        _check_other_shards(source, identity.locations, metadata)
+        _check_other_shards(source, identity, stored, metadata)
     return identity.database_id
 
 
@@ -117,16 +118,36 @@ def find_previous_url(source: Source, record: CaptureRecord) -> str | None:
     return urls_by_digest.get(record.url_digest)
 
 
-def _check_other_shards(source: Source, locations: frozenset[str], metadata: MetadataStore) -> None:
+def _check_other_shards(
+    source: Source, identity: SourceIdentity, record: CaptureRecord, metadata: MetadataStore
+) -> None:
+    def is_previous_reader(shard: int, other: CaptureRecord) -> bool:
+        # In the files of two nodes, the same URL can lead to different databases.
+        has_taken_url = other.url_digest == _digest_url(source.context.url) and record.url_digest not in (
+            "",
+            other.url_digest,
+        )
+        return (
+            is_url_edited(source.context.config.urls[shard], other)
+            and other.database_id == identity.database_id
+            and (has_taken_url or shard in source.list_shards_with_logs())
+        )
+
     name, own_shard = source.context.source_name, source.context.shard
     entries = metadata.get_prefix(f"{CAPTURE_RECORD_PREFIX}{name}/")
     for shard in range(len(source.context.config.urls)):
         if shard != own_shard and (entry := entries.get(ShardId(name, shard).key)):
             other = msgspec.msgpack.decode(entry.value, type=CaptureRecord)
             try:
-                check_distinct_shards(name, {own_shard: locations, shard: other.locations})
+                check_distinct_shards(name, {own_shard: identity.locations, shard: other.locations})
             except ConfigError as error:
                 raise TransientError(error.message, error.hint) from None
+            if record.checkpoint is None and is_previous_reader(shard, other):
+                raise TransientError(
+                    f"{source.context.label} has the previous database of shard {shard}, whose capture has "
+                    "not yet adopted its new URL",
+                    "Run that capture with the same file.",
+                )
 
 
 def _digest_url(url: str) -> str:

@@ -1,0 +1,62 @@
+"""A shard's URL leads to a database that has restarted since another shard last read it."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from crossfeed.cluster.capture.identity import store_database_id, verify_identity
+from crossfeed.cluster.capture.retention import abandon_log
+from crossfeed.model.errors import TransientError
+from crossfeed.model.positions import Checkpoint, Position
+from crossfeed.sources.identity import SourceIdentity
+from crossfeed.storage.metadata_store import SqliteMetadataStore
+from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.records import CaptureRecord, ShardId
+from crossfeed.storage.segments import Stream
+
+
+def create_source(urls, shard, database_id, shards_with_logs=()):
+    config = SimpleNamespace(urls=urls, type="")
+    return SimpleNamespace(
+        context=SimpleNamespace(config=config, source_name="erp", shard=shard, url=urls[shard], label="erp"),
+        fetch_identity=lambda *arguments: SourceIdentity(frozenset(["after the restart"]), database_id),
+        list_shards_with_logs=lambda: shards_with_logs,
+    )
+
+
+@pytest.mark.parametrize(
+    ("old_urls", "source", "must_wait"),
+    [
+        pytest.param("ab", create_source("ba", 1, ""), True, id="swapped in a store without identifiers"),
+        pytest.param("ab", create_source("BA", 1, "id", [0]), True, id="swapped and edited"),
+        pytest.param("a", create_source("ba", 1, "id", [0]), True, id="inserted before"),
+        pytest.param(
+            "ab",
+            create_source("BA", 1, ""),
+            True,
+            id="swapped and edited in a store without slots",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="nothing identifies the server"
+            ),
+        ),
+        pytest.param("a", create_source("ab", 1, "id", [0]), False, id="clone with a copy of the slot"),
+        pytest.param("a", create_source("ba", 1, "id"), False, id="each node has a local URL for its shard"),
+    ],
+)
+def test_new_log_waits_until_the_previous_reader_has_abandoned_its_own(tmp_path, old_urls, source, must_wait):
+    metadata, database_id = SqliteMetadataStore(tmp_path / "metadata"), source.fetch_identity().database_id
+    empty = CaptureRecord(1, Stream("log"), Stream("state"))
+    records = [
+        OwnedRecord.acquire(metadata, ShardId("erp", n).key, CaptureRecord, lambda _: empty) for n in (0, 1)
+    ]
+    for shard in range(len(old_urls)):
+        store_database_id(create_source(old_urls, shard, database_id), database_id, records[shard])
+    records[0].write(
+        replace(records[0].value, checkpoint=Checkpoint(Position(1, 1)), locations=frozenset("a"))
+    )
+    if must_wait:
+        with pytest.raises(TransientError, match="shard 0"):
+            verify_identity(source, [], records[1], metadata)
+        records[0].write(abandon_log(records[0].value, "the URL has moved"))
+    assert verify_identity(source, [], records[1], metadata) == database_id
