@@ -10,6 +10,8 @@ that had passed a slow version, and three in a row widen the mirror.
 **Fix:** A rejection covers all snapshots taken so far. The history then starts beyond the log, for which the view waits. A retry on a snapshot that is already
 rejected extends nothing, since the log would otherwise never reach the start.
 
+That did not cover a migration of six consecutive constraints with a current log. So capture's reply now says that DDL failed the lookup, and such an attempt never counts as outrun.
+
 **Cost:** Lookups can wait for the log's whole delay, even if an earlier snapshot followed the DDL.
 
-**Test:** `test_one_rejection_covers_all_snapshots_that_may_precede_the_ddl`
+**Tests:** `test_one_rejection_covers_all_snapshots_that_may_precede_the_ddl`, `test_history_that_ddl_has_advanced_is_not_outrun`

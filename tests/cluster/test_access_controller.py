@@ -1,5 +1,6 @@
 """What the coordinator asks of partial mirrors, given its records."""
 
+import asyncio
 import time
 
 import pyarrow as pa
@@ -11,11 +12,15 @@ from crossfeed.cluster.coordinator.eviction import EvictionSchedule
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.scheduling import Scheduler
 from crossfeed.cluster.coordinator.segment_cache import SegmentCache
-from crossfeed.cluster.messages import CaptureReport
-from crossfeed.config.pipeline import Config
+from crossfeed.cluster.messages import CaptureReport, LookUpRows
+from crossfeed.cluster.network import Network
+from crossfeed.cluster.node import ignore_message
+from crossfeed.config.pipeline import ClusterConfig, Config
 from crossfeed.engine.relation import Slice
 from crossfeed.model.access import AccessEstimate
+from crossfeed.model.addresses import Address
 from crossfeed.model.changes import Changes
+from crossfeed.model.errors import TableAlteredError, TransientError
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import TableProfile
 from crossfeed.model.stored_view import StoredView
@@ -220,3 +225,27 @@ def test_mirror_whose_lookups_lack_their_history_is_widened(build, log_offset):
     build.captures[ERP] = replace(build.captures[ERP], checkpoint=Checkpoint(Position(1, log_offset)))
     build.report_history(ERP, (1, 200))
     assert [mirror.name for mirror in build.controller.list_outrun_mirrors(build.record)] == ["erp_orders"]
+
+
+@pytest.mark.parametrize(("error_type", "is_outrun"), [(TransientError, True), (TableAlteredError, False)])
+def test_history_that_ddl_has_advanced_is_not_outrun(build, error_type, is_outrun):
+    async def refuse_lookup(connection, message, payload):
+        raise error_type("the cause")
+
+    async def relay_lookup():
+        network = Network(ClusterConfig(), "pipeline")
+        address = await network.listen(Address("127.0.0.1", 0), None, refuse_lookup)
+        build.membership.capture_connections[ERP] = await network.connect(address, ignore_message)
+        [table] = build.definition.get_tables_by_shard()[ERP]
+        await build.membership.relay_lookup(
+            LookUpRows(shard_id=ERP, table=table, position=Position(1, 1), keys=b"")
+        )
+
+    build.publish()
+    attempted_at = time.monotonic()
+    with pytest.raises(TransientError, match="the cause"):
+        asyncio.run(relay_lookup())
+    build.captures[ERP] = replace(build.captures[ERP], checkpoint=Checkpoint(Position(1, 200)))
+    build.report_history(ERP, (1, 150))
+    assert bool(build.controller.list_outrun_mirrors(build.record, attempted_at)) == is_outrun
+    assert build.controller.list_outrun_mirrors(build.record, time.monotonic())

@@ -16,6 +16,7 @@ from crossfeed.model.errors import (
     CrossfeedError,
     DataError,
     StepTooLargeError,
+    TableAlteredError,
     TransientError,
     UnreadableObjectError,
 )
@@ -102,6 +103,8 @@ class Connection:
                 raise UnreadableObjectError(reply.message, reply.unreadable_object_name)
             if reply.is_step_too_large:
                 raise StepTooLargeError(reply.message)
+            if reply.is_table_altered:
+                raise TableAlteredError(reply.message)
             raise (DataError if reply.is_data_error else TransientError)(reply.message)
         if not isinstance(reply, reply_type):  # A node of another role has taken over the address.
             raise TransientError(f"{self.peer_name} does not handle {type(message).__name__}")
@@ -184,7 +187,14 @@ class Connection:
             address = error.address if isinstance(error, PeerUnreachableError) else None
             object_name = error.object_name if isinstance(error, UnreadableObjectError) else ""
             is_too_large = isinstance(error, StepTooLargeError)
-            reply = Failure(str(error), isinstance(error, DataError), address, object_name, is_too_large)
+            reply = Failure(
+                str(error),
+                isinstance(error, DataError),
+                address,
+                object_name,
+                is_too_large,
+                isinstance(error, TableAlteredError),
+            )
         except Exception as error:
             _logger.exception("handling %s failed", type(envelope.message).__name__)
             reply = Failure(f"internal error: {error!r}", False)

@@ -67,6 +67,7 @@ class Failure(_Message, frozen=True):
     unreachable_peer: Address | None = None
     unreadable_object_name: str = ""
     is_step_too_large: bool = False
+    is_table_altered: bool = False
 
 
 class WorkerHello(_Message, frozen=True):

@@ -60,6 +60,10 @@ class TableLockedError(TransientError):
     """Another transaction has held a lock for too long. The source's other tables can still be read."""
 
 
+class TableAlteredError(TransientError):
+    """After DDL, a table cannot be read in a lookup's snapshot, or in any earlier one."""
+
+
 class StepTooLargeError(TransientError):
     """A join has more results than its step allows. Steps with a part of the input may succeed."""
 

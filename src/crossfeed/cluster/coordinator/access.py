@@ -156,10 +156,15 @@ class AccessController:
             if mirror.table.source not in held
         )
 
-    def list_outrun_mirrors(self, failed: ViewRecord) -> list[Mirror]:
-        """Return the mirrors whose source's history has passed the version `failed` while that ran."""
+    def list_outrun_mirrors(self, failed: ViewRecord, attempted_at: float = 0.0) -> list[Mirror]:
+        """Return the mirrors whose history has passed `failed`, unless by DDL since `attempted_at`."""
         mirrors = filter(failed.needs_lookups, self._definition.plan.mirrors)
-        return [mirror for mirror in mirrors if self._controllers[mirror.name].has_outrun_history(failed)]
+        return [
+            mirror
+            for mirror in mirrors
+            if self._controllers[mirror.name].has_outrun_history(failed)
+            and self._membership.alteration_times.get(mirror.table.label, 0.0) <= attempted_at
+        ]
 
     def widen_for_repair(self, record: ViewRecord, mirrors: Sequence[Mirror]) -> ViewRecord:
         for mirror in mirrors:

@@ -318,7 +318,7 @@ class ViewMaintainer:
                 return
         if self._access.try_hold_sources(failed):
             return
-        mirrors = self._access.list_outrun_mirrors(failed) if self._latest.cursors else []
+        mirrors = self._access.list_outrun_mirrors(failed, attempted_at) if self._latest.cursors else []
         self._set_state(self._state.record_missing_history(is_outrun=bool(mirrors)))
         if self._state.is_widening_due(attempted_at):
             self._set_state(self._state.postpone_next_repair(attempted_at))

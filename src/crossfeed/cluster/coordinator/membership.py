@@ -26,7 +26,7 @@ from crossfeed.cluster.messages import (
     WorkerHello,
 )
 from crossfeed.model.addresses import Address
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import TableAlteredError, TransientError
 from crossfeed.model.schema import TableSchema
 from crossfeed.storage.records import ShardId
 
@@ -81,6 +81,7 @@ class Membership:
         replica_loads: The replicas, of all views, whose rows are being loaded.
         looked_up_tables: The tables in which a worker has asked for a lookup.
         lookup_failures: By table label, the monotonic time and the cause of its last failed lookup of keys.
+        alteration_times: By table label, the monotonic time at which DDL last failed a lookup.
         serving_changed: Set when `query_nodes` or `view_reports` has a new entry.
     """
 
@@ -97,6 +98,7 @@ class Membership:
         self.view_reports: dict[int, ViewReport] = {}
         self.looked_up_tables: set[TableSchema] = set()
         self.lookup_failures: dict[str, tuple[float, str]] = {}
+        self.alteration_times: dict[str, float] = {}
         self.replica_loads: set[tuple[Worker, ReplicaId]] = set()
         self._unreadable_objects: dict[Connection, tuple[str, ...]] = {}
         self._standby_count = standby_count
@@ -297,6 +299,8 @@ class Membership:
         try:
             return await self.capture_connections[request.shard_id].request(request, RowsFound)
         except TransientError as error:
+            if isinstance(error, TableAlteredError):
+                self.alteration_times[request.table.label] = time.monotonic()
             if request.page_token is None:
                 self.lookup_failures[request.table.label] = (time.monotonic(), error.message)
             raise

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import TableAlteredError, TransientError
 from crossfeed.model.positions import Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Page
@@ -25,7 +25,6 @@ from crossfeed.sources.postgres.schema_changes import CapturedSchema
 from crossfeed.sources.postgres.snapshot_reader import (
     SnapshotEndedError,
     SnapshotReader,
-    TableAlteredError,
     find_keys_in_range,
 )
 

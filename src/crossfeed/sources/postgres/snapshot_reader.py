@@ -17,7 +17,7 @@ import pyarrow as pa
 from psycopg import sql
 
 from crossfeed.columnar.arrays import Mask
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import TableAlteredError, TransientError
 from crossfeed.model.predicates import Comparison
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import quote_identifier
@@ -79,10 +79,6 @@ FROM (SELECT array_agg(enumlabel::text ORDER BY enumsortorder) FROM pg_enum WHER
 
 class SnapshotEndedError(TransientError):
     """The transaction that exported the snapshot has ended."""
-
-
-class TableAlteredError(TransientError):
-    """The table cannot be read in this snapshot, or in any earlier one."""
 
 
 class SnapshotReader:
