@@ -9,7 +9,8 @@
 **Fix:** These are the node's own processes, so it sends SIGCONT to a backend that it borrows or interrupts, and to the postmaster before it
 connects and when it stops the server. A running process ignores that signal. SIGKILL was rejected, since it ends every other statement too.
 
-**Cost and limits:** One system call for each borrowed connection. A process that stops during an internal step without a cancellation,
-such as connecting, applying settings or reading the catalog, still blocks that query.
+**Cost and limits:** One system call for each borrowed connection. Internal statements, such as those that apply settings or read
+the catalog, have no cancellation and still blocked. So every backend in use now gets SIGCONT at least twice a second. A process that stops in the
+milliseconds in which a connection is opened still blocks that query.
 
-**Test:** tests/serving/test_paused_postgres.py, where that last case is expected to fail.
+**Test:** tests/serving/test_paused_postgres.py

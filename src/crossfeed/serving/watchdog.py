@@ -17,6 +17,7 @@ async def watch_queries(
     with database.open_cursor() as cursor:
         while True:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            database.resume_backends()
             database.scan_context.evaluation.interrupt_canceled()
             cancellations = list_cancellations()
             for cancellation in cancellations:

@@ -106,6 +106,9 @@ class QueryDatabase:
         self._instance.close()
         self._fallback_server.stop()
 
+    def resume_backends(self) -> None:
+        self._fallback_server.resume_backends()
+
     def open_cursor(self) -> duckdb.DuckDBPyConnection:
         return open_cursor(self._instance)
 

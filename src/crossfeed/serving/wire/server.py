@@ -127,6 +127,7 @@ class _Server:
         connections = list(self._connections.values())
         if is_due := time.monotonic() >= self._next_poll_at:
             self._next_poll_at = time.monotonic() + _DISCONNECTION_POLL_INTERVAL
+            self._context.analyzers.resume_backends()
         for connection in connections if is_due else ():
             if connection.cancellation.running_seconds and _has_disconnected(connection.client):
                 error = FatalSqlError(SqlState.QUERY_CANCELED, "the client closed the connection")

@@ -205,6 +205,10 @@ class Analyzers:
     def list_servers(self) -> list[PostgresServer]:
         return [analyzer.server for analyzer in list(self._analyzers.values())]
 
+    def resume_backends(self) -> None:
+        for server in self.list_servers():
+            server.resume_backends()
+
     def stop_servers(self) -> None:
         for analyzer in self._analyzers.values():
             analyzer.server.stop()

@@ -87,6 +87,7 @@ class PostgresServer:
         self._data_directory = directory
         self._role_names: set[str] = set()
         self._idle_connections: deque[Connection] = deque()
+        self._busy_connections: set[Connection] = set()
 
     @property
     def version(self) -> str:
@@ -99,6 +100,11 @@ class PostgresServer:
             if process and psutil.Process(process.pid).status() == psutil.STATUS_STOPPED:
                 return "is paused"
         return self._start_error and f"cannot start: {self._start_error}"
+
+    def resume_backends(self) -> None:
+        """Call periodically, since the gateway's own statements have no cancellation. It never blocks."""
+        for connection in self._busy_connections.copy():
+            connection.resume_backend()
 
     def restart_if_ended(self) -> None:
         """Keep `find_problem` current while no query uses the server."""
@@ -157,7 +163,8 @@ class PostgresServer:
             options = "-c default_transaction_read_only=off"
             with self._open_connection(OWNER_ROLE, options) as connection:
                 try:
-                    yield Connection(connection, OWNER_ROLE)
+                    with self._track_connection(owner := Connection(connection, OWNER_ROLE)):
+                        yield owner
                 except SqlError as error:
                     if error.state == SqlState.DISK_FULL:
                         raise DataDirectoryError(error.message) from None
@@ -170,10 +177,19 @@ class PostgresServer:
             connection = self._take_idle_connection(user_name, settings)
             connection = connection or Connection(self.connect(user_name), user_name)
             try:
-                connection.apply_settings(settings)
-                yield connection
+                with self._track_connection(connection):
+                    connection.apply_settings(settings)
+                    yield connection
             finally:
                 self._return_connection(connection, start_count)
+
+    @contextmanager
+    def _track_connection(self, connection: Connection) -> Iterator[None]:
+        self._busy_connections.add(connection)
+        try:
+            yield
+        finally:
+            self._busy_connections.remove(connection)
 
     def _check_files(self) -> None:
         """Each system call gives up the GIL, so a busy process checks less often."""
