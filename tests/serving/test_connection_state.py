@@ -230,6 +230,57 @@ def test_started_cursor_follows_a_new_time_zone(connection, table, statement):
     assert fetch_texts()[0] == b"1970-01-01 00:00:00+00"
 
 
+def start_cursor_and_set_time_zone(connection, output, table, statement="SELECT 1"):
+    sql = f"SELECT {output} FROM (SELECT timestamptz 'epoch' AS at, 7 AS n FROM {table}) events"
+    connection.execute(f"BEGIN; DECLARE c CURSOR WITH HOLD FOR {sql}; FETCH c")
+    connection.execute(f"{statement}; SET TimeZone = 'America/Lima'")
+
+
+@pytest.mark.parametrize(
+    ("output", "table"),
+    [
+        *(
+            (output, "freight")
+            for output in ("at::text", "at::date", "extract(hour FROM at)", "current_date")
+        ),
+        *(
+            (output, "generate_series(1, 3)")
+            for output in (
+                *("events::text", "to_json(at)", "json_array(at)", "json_agg(at) OVER ()"),
+                *("at < date '1970-01-01'", "(at, n) < (date '1970-01-01', 1)", "ARRAY[at]::text[]"),
+                *("('1970-01-0' || n)::timestamptz", "make_timestamptz(1970, 1, n, 0, 0, 0)"),
+                "current_setting('TimeZone')",
+            )
+        ),
+    ],
+)
+def test_started_cursor_refuses_an_expression_of_an_earlier_time_zone(connection, output, table):
+    start_cursor_and_set_time_zone(connection, output, table)
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="change of TimeZone"):
+        connection.execute("FETCH c")
+
+
+def test_started_cursor_keeps_expressions_that_no_time_zone_changes(connection):
+    outputs = "n::text, concat(n, 'x'), at < now(), at < current_timestamp, random() < 2"
+    start_cursor_and_set_time_zone(connection, f"{outputs}, (at AT TIME ZONE 'UTC')::text", "freight")
+    assert connection.execute("FETCH c").fetchone() == ("7", "7x", True, True, True, "1970-01-01 00:00:00")
+
+
+def test_held_cursor_has_the_expressions_of_the_time_zone_of_its_commit(connection):
+    start_cursor_and_set_time_zone(connection, "at::text", "freight", "COMMIT")
+    assert connection.execute("FETCH c").fetchone() == ("1970-01-01 00:00:00+00",)
+    connection.execute("CLOSE c; RESET TimeZone")
+    start_cursor_and_set_time_zone(connection, "at::text", "freight")
+    connection.execute("COMMIT; RESET TimeZone")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="change of TimeZone"):
+        connection.execute("FETCH c")
+
+
+def test_statement_that_sets_the_time_zone_returns_its_row(connection):
+    sql = "SELECT current_setting('TimeZone'), set_config('TimeZone', 'America/Lima', false)"
+    assert connection.execute(sql).fetchone() == ("UTC", "America/Lima")
+
+
 def test_started_cursor_refuses_an_instant_in_a_row_value_after_a_new_time_zone(connection):
     sql = "SELECT CASE WHEN n = 3 THEN ROW(now()) ELSE ROW(n) END FROM generate_series(1, 9) n"
     connection.execute(f"DECLARE c CURSOR WITH HOLD FOR {sql}")

@@ -18,7 +18,7 @@ def test_value_beyond_the_memory_limit_is_refused(tmp_path):
         connection.execute(sql)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first FETCH computes the later rows too")
+@pytest.mark.xfail(strict=True, raises=psycopg.NotSupportedError, reason="a FETCH computes later rows too")
 def test_expression_of_a_half_read_cursor_follows_a_new_time_zone(connection):
     connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT 'epoch'::timestamptz::text FROM freight; FETCH c")
     connection.execute("SET TimeZone = 'Asia/Tokyo'")

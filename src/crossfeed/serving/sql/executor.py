@@ -88,7 +88,8 @@ class Portal:
     """A command with its parameters bound, or a cursor. `command` is None for an empty query.
 
     `binary_flags` is None for a cursor until its first FETCH, and in the simple query protocol.
-    `time_zone` is the one in which the rows of `stream` are encoded.
+    `time_zone` is the one in which the rows of `stream` are encoded. `accepted_zone` is one for which
+    their values are known to be right. `commit_zone` is the one in which PostgreSQL computes a held cursor.
     """
 
     command: Command | None
@@ -100,6 +101,8 @@ class Portal:
     statement: PreparedStatement | None = None
     number: int = 0
     time_zone: str | None = None
+    accepted_zone: str | None = None
+    commit_zone: str | None = None
 
 
 @dataclass
@@ -277,6 +280,7 @@ class Executor:
             self._start_portal(portal)
             self.reader.spool_running_stream()
             portal.is_held = True
+            portal.commit_zone = portal.commit_zone or self.settings.get_value("timezone")
         self._savepoints.clear()
         self.reader.end_transaction()
         self.settings.end_transaction(is_committed)
@@ -295,7 +299,21 @@ class Executor:
             value = pa.array([self.reader.front_end.read_setting(portal.command.name)], pa.large_binary())
             portal.columns = self.describe_command(portal.command)
             portal.stream = RowStream(encode_data_rows([value]))
+        portal.accepted_zone = self.settings.get_value("timezone")  # The query may have called `set_config`.
         return portal.stream
+
+    def _check_time_zone(self, portal: Portal) -> None:
+        """Rows are computed ahead of their FETCH, so their expressions cannot follow a new zone."""
+        zone = portal.commit_zone or self.settings.get_value("timezone")
+        if zone == portal.accepted_zone:
+            return
+        if isinstance(portal.command, Query) and self.reader.reads_time_zone(portal.command):
+            raise SqlError(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "a started cursor whose expressions use the zone cannot be read after a change of TimeZone",
+                "set TimeZone before DECLARE",
+            )
+        portal.accepted_zone = zone
 
     def _write_rows(
         self,
@@ -304,6 +322,9 @@ class Executor:
         portal: Portal | None = None,
         is_discarded: bool = False,
     ) -> int:
+        if portal:
+            with stream.close_on_error():
+                self._check_time_zone(portal)
         row_count = 0
         while row_count != max_row_count:
             try:

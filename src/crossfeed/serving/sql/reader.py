@@ -48,6 +48,7 @@ from crossfeed.serving.sql.egress import encode_egress_variable
 from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.connection import ConnectionLostError
 from crossfeed.serving.sql.postgres.front_end import SET_CONFIG_REQUEST, FrontEnd
+from crossfeed.serving.sql.postgres.zone_dependence import depends_on_time_zone
 from crossfeed.serving.sql.settings import SessionSettings
 from crossfeed.serving.sql.values.expression import get_cast_name
 from crossfeed.serving.sql.wait_target import Heads, WaitTarget
@@ -129,6 +130,11 @@ class SnapshotReader:
 
     def infer_parameter_types(self, query: Query) -> list[PgType]:
         return self._compiler.infer_parameter_types(query)
+
+    def reads_time_zone(self, query: Query) -> bool:
+        """Return whether `query` may read TimeZone for each row. DuckDB's dialect reads it only once."""
+        analysis = self._compiler.analyze_query(query)
+        return analysis is not None and not query.prefix and depends_on_time_zone(analysis)
 
     def evaluate_arguments(self, arguments: Sequence[str], types: Sequence[PgType]) -> Parameters:
         """Return the values of the `arguments` of EXECUTE."""
