@@ -21,3 +21,6 @@ path unescaped. The literals of subscripts and the names of fields are now count
 cannot tell JSON from a list. The same tester found that `t.doc.json_type()` ended its session: the guard took each qualifier for an argument.
 A receiver now counts once, and a schema not at all.
 Computed paths and subscripts have since got a [guard at run time](folded-json-path.md), and [views](deep-json-in-a-view.md) have guards too.
+
+**Rolling restarts:** A query that runs through the restarts of two of a shard's nodes also fails, as the manual says. That stays. A node has no shutdown work,
+so the gateway cannot tell its restart from a crash, and the time until the loss says nothing either, since a scan may reach the fatal value late.

@@ -16,3 +16,7 @@ including the one that applies versions.
 
 **Regression:** An independent tester found that the lateral table function counted down, since DuckDB runs it as a join.
 Constant bounds now need no lateral call, other uncorrelated ones are sorted, and correlated ones use the checked list.
+
+**A limit on the process was tried,** as `RLIMIT_DATA` at 2 GiB above a gateway's use, beside a reader and a writer. `repeat` of 1.5 GB and of 100 MB a row became 53200
+in one run. With 2 MB a row, the query filled the limit, connections were closed, and the gateway stayed alive without answering. All three runs ended in such a
+hang, which is worse than the restart that follows the kernel's kill. The limit also counts reserved address space: 4 to 5 GB with 0.4 GB resident.

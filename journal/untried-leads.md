@@ -4,8 +4,6 @@ From the independent testers and the developers. Each is a suspicion from readin
 
 - **Views.** A split backfill step under a partition, or with lookups that expire.
   With 13 ranges on saturated cores, workers were reported silent and the lag reached 123 s.
-- **Queries.** A query that loses two nodes of a shard fails, also in a rolling restart.
-- **Gateway.** Zeroed pages and `pg_xact` of a gateway's PostgreSQL have no checksum.
 - **PostgreSQL.** A cut of the active capture's link to its source cost 11.4 s, and once 12.4 s. An old primary that returns first in a URL with two
   hosts left a view stale. "Lacks a row that its log has" started a new log under DDL. A locked table delayed other views' lookups by 13 s.
   Generated partition columns on 14 and 15. `concat` and `array_to_string` drop the padding of a `bpchar`.

@@ -165,6 +165,33 @@ def test_damaged_catalog_changes_no_answer(postgres_gateway, damage, caplog, mon
     assert "discarding the data directory" in caplog.text
 
 
+@pytest.mark.parametrize(
+    "is_checked",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check is periodic")
+        ),
+    ],
+)
+def test_directory_with_a_zeroed_page_is_replaced(tmp_path, monkeypatch, is_checked):
+    monkeypatch.setattr("crossfeed.serving.sql.postgres.server._PAGE_CHECK_INTERVAL_SECONDS", 0.05)
+    if not is_checked:
+        monkeypatch.setattr(PostgresServer, "_check_pages", lambda *_: None)
+    server = PostgresServer(tmp_path / "postgres")
+    try:
+        assert server.ensure_running() == 1
+        [path] = server.directory.glob("base/*/2605")  # pg_cast. Without its row, the cast below gives "t".
+        with path.open("r+b") as file:
+            file.seek(8192)
+            file.write(bytes(8192))
+        wait_until(lambda: server.ensure_running() == 1 + is_checked)
+        with server.borrow_connection("analyst", {}) as connection:
+            assert connection.fetch_rows("SELECT true::text") == [["true"]]
+    finally:
+        server.stop()
+
+
 def test_server_runs_in_memory_while_the_disk_is_full(tmp_path, monkeypatch):
     server = PostgresServer(tmp_path / "postgres")
     try:

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import tempfile
 import threading
+from collections.abc import Iterator
 from contextlib import suppress
 from importlib import resources
 from pathlib import Path
@@ -18,6 +19,7 @@ OWNER_ROLE = "crossfeed_owner"
 WORKING_DIRECTORY = "/proc/self/cwd"
 _MEMORY_DIRECTORY = Path("/dev/shm")
 _MIN_FREE_BYTES = 16 * 2**20
+_ZERO_PAGE = bytes(8192)
 
 _lock = threading.Lock()
 # By program directory: each file's content, or None for a directory. Parents come first.
@@ -99,11 +101,27 @@ def _run_program(command: list[str | Path], directory: Path, input_data: bytes =
 
 def find_truncated_file(directory: Path, programs: Path) -> Path | None:
     """Return a table or index that has lost pages. No checksum shows that, and a scan just ends early."""
+    for path, content in _list_relation_files(programs):
+        try:
+            if (directory / path).stat().st_size < len(content):
+                return path
+        except OSError:
+            return path
+    return None
+
+
+def find_zeroed_file(directory: Path, programs: Path) -> Path | None:
+    """Return a table or index in which a page has become zeros. PostgreSQL reads that as an empty page."""
+    for path, content in _list_relation_files(programs):
+        with suppress(OSError):
+            data = (directory / path).read_bytes()
+            for offset in range(0, len(content), len(_ZERO_PAGE)):
+                if data.startswith(_ZERO_PAGE, offset) and not content.startswith(_ZERO_PAGE, offset):
+                    return path
+    return None
+
+
+def _list_relation_files(programs: Path) -> Iterator[tuple[Path, bytes]]:
     for path, content in _images[programs].items():
         if content and path.parts[0] in ("base", "global") and path.name.isdigit():
-            try:
-                if (directory / path).stat().st_size < len(content):
-                    return path
-            except OSError:
-                return path
-    return None
+            yield path, content

@@ -30,6 +30,7 @@ from crossfeed.serving.sql.postgres.data_directory import (
     create_data_directory,
     create_memory_directory,
     find_truncated_file,
+    find_zeroed_file,
     has_free_space,
     remove_data_directories,
 )
@@ -38,6 +39,7 @@ from crossfeed.serving.sql.postgres.programs import locate_programs, read_versio
 _MAX_IDLE_CONNECTION_COUNT = 16
 _POLL_INTERVAL_SECONDS = 0.005
 _FILE_CHECK_INTERVAL_SECONDS, _FILE_CHECK_SECONDS = 1.0, 0.02
+_PAGE_CHECK_INTERVAL_SECONDS = 5.0
 _SETTINGS = {
     "listen_addresses": "",
     "unix_socket_directories": WORKING_DIRECTORY,
@@ -199,6 +201,15 @@ class PostgresServer:
         slowdown = max((time.monotonic() - started_at) / _FILE_CHECK_SECONDS, 1)
         self._next_file_check_at = started_at + slowdown * _FILE_CHECK_INTERVAL_SECONDS
 
+    def _check_pages(self, process: subprocess.Popen[bytes], programs: Path) -> None:
+        """Run until `process` is stopped. Reading every file under the lock would hold up queries."""
+        while self._process is process:
+            if path := find_zeroed_file(self._data_directory, programs):
+                with self._lock:
+                    if self._process is process:
+                        self._discard_directory(f"{path} has a page of zeros")
+            time.sleep(_PAGE_CHECK_INTERVAL_SECONDS)
+
     def _discard_directory(self, cause: str) -> None:
         _logger.error("discarding the data directory %s: %s", self._data_directory, cause)
         self.stop()
@@ -316,6 +327,7 @@ class PostgresServer:
                 self.stop()
                 raise ConfigError(f"{programs / 'postgres'} did not start: {output[-500:]}")
             time.sleep(_POLL_INTERVAL_SECONDS)
+        threading.Thread(target=self._check_pages, args=[self._process, programs], daemon=True).start()
 
 
 @contextmanager
