@@ -29,6 +29,8 @@ The independent tester of views showed these on a running pipeline.
 - `WHERE (SELECT ...) AND e.ref::INT > 0` evaluated the cast first. The subquery's conjunct now has a copy in `TRY`, which drops such rows.
   Restoring the written order was rejected: a later conjunct would no longer protect the subquery, as it does in released views.
 
+The same guard now covers the operand of `IN`, and the later operands of `coalesce`. The developer of the engine had listed both.
+
 ## Open
 
 - `WHERE a.x < b.y AND CAST(a.s AS INTEGER) = b.k`. The failed key has no matches, so only a scan of all of `b`, in all
@@ -38,8 +40,8 @@ The independent tester of views showed these on a running pipeline.
   aggregate twice.
 - `EXISTS (... WHERE e.order_id = o.id AND e.ref::INT = o.amount)`, and the same with `IN`. The cast is one of two group keys, so
   deferring its error takes a second aggregate and join on the other key alone. Not attempted.
-- A subquery in a branch that is not taken still computes its key for all rows under `coalesce`, after a test that can fail, as the
-  operand of `IN`, or beside a correlated inequality. `test_unmatched_row_errors.py` shows two of these.
+- A subquery in a branch that is not taken still computes its key for all rows after a test that can fail, or beside a correlated
+  inequality. `test_unmatched_row_errors.py` shows the first.
 
 Tests: the cases of `tests/engine/test_error_cells.py`, and those of `test_expression_failures.py` and `test_subquery_errors.py`,
 where each open case is expected to fail.

@@ -30,13 +30,16 @@ def create_tables(order_count=1000):
         f"WHERE id IN (SELECT i.text::INT {ITEMS} AND o.month > 1)",
         f"WHERE id = (SELECT i.id {ITEMS} AND o.month > 1 ORDER BY i.text::INT LIMIT 1 OFFSET 1)",
         f"WHERE CASE WHEN month < 13 THEN EXISTS (FROM db.i WHERE i.day = {DAY}) END",
+        f"WHERE CASE WHEN month < 13 THEN {DAY} IN (SELECT day FROM db.i) ELSE true END",
+        f"WHERE CASE WHEN month < 13 THEN {DAY} NOT IN (SELECT day FROM db.i WHERE id < 4) ELSE true END",
+        f"WHERE coalesce(k > 0, EXISTS (FROM db.i WHERE i.day = {DAY}))",
+        f"WHERE coalesce(NULL, id > 4 OR NULL, {DAY} IN (SELECT day FROM db.i WHERE id > 2))",
         pytest.param(
-            f"WHERE CASE WHEN month < 13 THEN {DAY} IN (SELECT day FROM db.i) ELSE true END",
+            f"WHERE CASE WHEN month - 1 < 12 THEN EXISTS (FROM db.i WHERE i.day = {DAY}) ELSE true END",
             marks=UNTAKEN_BRANCH,
         ),
-        pytest.param(f"WHERE coalesce(k > 0, EXISTS (FROM db.i WHERE i.day = {DAY}))", marks=UNTAKEN_BRANCH),
         "JOIN db.i ON i.k = o.k WHERE i.month = o.month + 1",
-        "WHERE CASE WHEN month < 13 THEN EXISTS (FROM db.i WHERE i.month = o.month + 1) END",
+        "WHERE CASE WHEN month < 13 THEN EXISTS (FROM db.i WHERE i.month = o.month + 1) ELSE true END",
     ],
 )
 def test_row_without_a_match_does_not_block(clauses, order_count):

@@ -95,7 +95,7 @@ class SelectBinder:
         self._correlation: subqueries.KeyPairs = ()
         self._references: dict[str, Node] = {}
         self._group_keys: list[Bound] | None = None
-        self._branch_conditions: list[Scalar] = []  # True wherever the `CASE` branch being bound is taken.
+        self._branch_conditions: list[Scalar] = []  # True wherever the branch being bound is taken.
 
     def bind_clauses(self, select: Node, enclosing: EnclosingQuery | None) -> Query:
         """Return the query without the names of its outputs, its stub, or the syntax of its `FROM`."""
@@ -241,6 +241,8 @@ class SelectBinder:
             return self._lower_subquery(node, is_condition=False)
         if node["class"] == "CASE" and _has_only_subqueries(node):
             return self._lower_case(node)
+        if node["type"] == "OPERATOR_COALESCE" and _has_only_subqueries(node):
+            return self._lower_coalesce(node)
         is_window = node["class"] == "WINDOW"
         if not is_window and node.get("function_name", "").lower() not in UNNEST_FUNCTIONS:
             return None
@@ -258,11 +260,7 @@ class SelectBinder:
                 transform_expression(check["when_expr"], self._lower_node),
                 self._branch_conditions,
             )
-            conditions = []
-            with suppress(ConfigError):  # It uses the parameter of a lambda.
-                value = self._state.bind_predicate(test, is_condition=False)[0].condition
-                if not value.is_fallible and self._state.block.variables.issuperset(value.variables):
-                    conditions.append(value)
+            conditions = self._bind_branch_test(test)
             self._branch_conditions = earlier + conditions
             checks.append(
                 {"when_expr": test, "then_expr": transform_expression(check["then_expr"], self._lower_node)}
@@ -273,6 +271,23 @@ class SelectBinder:
         default = transform_expression(node["else_expr"], self._lower_node)
         self._branch_conditions = enclosing
         return node | {"case_checks": checks, "else_expr": default}
+
+    def _lower_coalesce(self, node: Node) -> Node:
+        enclosing, children = self._branch_conditions, []
+        for child in node["children"]:
+            children.append(transform_expression(child, self._lower_node))
+            is_null = self._state.build_syntax("$1 IS NULL", children[-1])
+            self._branch_conditions = self._branch_conditions + self._bind_branch_test(is_null)
+        self._branch_conditions = enclosing
+        return node | {"children": children}
+
+    def _bind_branch_test(self, test: Node) -> list[Scalar]:
+        """Return the value of `test` if it can guard a key, and otherwise an empty list."""
+        with suppress(ConfigError):  # It uses the parameter of a lambda.
+            value = self._state.bind_predicate(test, is_condition=False)[0].condition
+            if not value.is_fallible and self._state.block.variables.issuperset(value.variables):
+                return [value]
+        return []
 
     def _bind_row_number(self, node: Node) -> Bound:
         state = self._state
@@ -328,7 +343,7 @@ class SelectBinder:
         query = subqueries.guard_correlation(self._bind_subquery(select), self._branch_conditions)
         self.subquery_stubs[id(node["subquery"]["node"])] = query.stub
         if kind == "ANY":
-            value = subqueries.bind_membership(state, operands, query, is_condition)
+            value = subqueries.bind_membership(state, operands, query, is_condition, self._branch_conditions)
             child, syntax = subqueries.rewrite_membership(state, operands, query)
             query = replace(query, syntax=syntax)
         else:

@@ -100,9 +100,14 @@ def _format_key(value: Scalar) -> Scalar:
 
 def guard_correlation(query: Query, conditions: Sequence[Scalar]) -> Query:
     """Return `query` for a reader that needs it only where `conditions` hold. Its key is NULL elsewhere."""
+    return replace(query, correlation=_guard_outer_keys(query.correlation, conditions))
+
+
+def _guard_outer_keys(pairs: KeyPairs, conditions: Sequence[Scalar]) -> KeyPairs:
     guard = conjoin_scalars(conditions)
-    pairs = ((guard_scalar(guard, a) if a.is_fallible else a, b) for a, b in query.correlation)
-    return replace(query, correlation=tuple(pairs))
+    return tuple(
+        (guard_scalar(guard, outer) if outer.is_fallible else outer, inner) for outer, inner in pairs
+    )
 
 
 def add_infallible_copy(block: Block, predicate: Predicate) -> Block:
@@ -140,8 +145,10 @@ def bind_scalar_subquery(state: QueryState, query: Query) -> Scalar:
     return replace(result, source_type=value.source_type, is_varchar=value.is_varchar)
 
 
-def bind_membership(state: QueryState, operands: Sequence[Bound], query: Query, is_condition: bool) -> Scalar:
-    """Bind `operands IN query`. `is_condition` allows false in place of NULL."""
+def bind_membership(
+    state: QueryState, operands: Sequence[Bound], query: Query, is_condition: bool, guards: Sequence[Scalar]
+) -> Scalar:
+    """Bind `operands IN query` for the rows that pass `guards`. `is_condition` allows false for NULL."""
     values = [value for _, value in query.outputs]
     if len(operands) != len(values) or (len(values) > 1 and (query.is_single_row or not is_condition)):
         raise build_refusal("IN with several columns, other than as a condition by itself,", "Use EXISTS.")
@@ -157,7 +164,7 @@ def bind_membership(state: QueryState, operands: Sequence[Bound], query: Query, 
         raise build_refusal(
             "IN with a subquery on a constant, or on a type that cannot be a join key,", "Use EXISTS."
         )
-    has_match = _join_groups(state, query.block, query.correlation + pairs, {})
+    has_match = _join_groups(state, query.block, query.correlation + _guard_outer_keys(pairs, guards), {})
     if is_condition:
         return has_match
     [(operand, value)] = pairs
