@@ -25,6 +25,9 @@ So was keeping the split for later commits, where one hot key would slow a whole
 Not split: a change from the log, rows that arrive on a join's right side (the expected failure above), and a view that joins groups or ranked rows, which every
 part would join again. The limit counts rows, not bytes.
 
+A split step with two looked-up tables and concurrent writes stayed exact in two runs on a pipeline. In one, capture was killed, which ends the history
+of its lookups. In the other, each worker was paused for 12 s.
+
 ## Not attempted
 
 A lookup's rows all enter the worker's mirror, and a top N needs an exchange between query nodes. Each is a new protocol.
