@@ -32,3 +32,8 @@ runs. It was not confirmed in a gateway.
 `test_export_stays_exact_with_the_sources_on_another_host` had failed once in CI, and the cause that was then fixed was inferred (TEST-5). At 9867891 it passed
 20 of 20 runs, one at a time, in 54 to 129 s each, at load averages of 20 to 228 on 32 cores. That does not prove the inferred cause: a failure in one run of
 ten would still pass 20 in a row 12% of the time.
+
+## MinIO's console port
+
+One start of MinIO failed with "--console-address port cannot be same as --address port". By its source, that port stays at 13333 while the console is off,
+which is one of the 4,384 that tests draw from. It is now skipped. Test: `test_port_that_minio_refuses_is_not_reserved`.

@@ -193,3 +193,10 @@ def test_interrupted_installation_is_replaced_once_by_concurrent_callers(tmp_pat
 def test_unknown_executable_is_named():
     with pytest.raises(CrossfeedError, match="'mysqld'"):
         get_executable("mysqld")
+
+
+def test_port_that_minio_refuses_is_not_reserved(monkeypatch):
+    monkeypatch.setattr(ports, "_PORT_RANGE", range(13333, 13334))
+    monkeypatch.setattr(ports, "_ATTEMPT_COUNT", 1)
+    with pytest.raises(CrossfeedError, match="No free port"):
+        ports.PortReservation()

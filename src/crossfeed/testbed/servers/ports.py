@@ -12,6 +12,7 @@ LOOPBACK_HOST = "127.0.0.1"
 # Below the ephemeral range, which starts at 16384 on some hosts, so the kernel never assigns these ports.
 _PORT_RANGE = range(12000, 16384)
 _ATTEMPT_COUNT = 1000
+_MINIO_CONSOLE_PORT = 13333  # MinIO refuses to serve on it, even with its console off.
 
 
 def get_bind_host(host: str) -> str:
@@ -28,6 +29,8 @@ class PortReservation:
 
     def __init__(self) -> None:
         for port in random.SystemRandom().sample(_PORT_RANGE, _ATTEMPT_COUNT):
+            if port == _MINIO_CONSOLE_PORT:
+                continue
             lock_socket = socket.socket(type=socket.SOCK_DGRAM)
             try:
                 lock_socket.bind((LOOPBACK_HOST, port))
