@@ -15,9 +15,13 @@ Independent clusters often use the same other path (`/clickhouse/tables/01/order
 `table_shared_id` in `system.zookeeper`. The test has a view in place of that table. By hand, with ZooKeeper 3.8, two replicas had a common location, a table that was
 created again at the path had another, and with ZooKeeper stopped the check took 0.5 s.
 
-Open: a user without those grants, an auxiliary Keeper, and a Keeper that is down at each check. Refusing then would stop correct pipelines of the last release, whose
-manual asks only for `SELECT` on the tables. The replicas' names do not help, since independent clusters repeat them too.
-Test, with the expected failure: `test_replicas_of_one_table_are_one_shard`.
+Without those grants, replicas passed as shards. The path now also comes from `engine_full` and `getMacro`, for which only recent servers need a grant. Planning refuses two
+shards with the same template or path unless both prove a difference, and names the grant. The replicas' names do not help, since independent clusters repeat them too.
+
+Capture does not refuse what is merely unproven: that would stop correct pipelines of the last release, whose manual asks only for `SELECT` on the tables, and any whose Keeper is down.
+So an edit of a URL to another shard's replica still passes without the grants, until a view is planned. Cost: such pipelines need the grant before their next rebuild.
+Equal paths in auxiliary Keepers cannot be told apart, and need separate sources.
+Tests: `test_replicas_of_one_table_are_one_shard`, `test_shards_with_one_path_in_an_unreadable_keeper_are_refused`, `test_macros_stand_in_for_an_unreadable_system_replicas`.
 
 The tester of the connector fixes found that ClickHouse servers from one disk image were refused, since `serverUUID()` is stored on the disk. A
 location now has the host name and the table's directories too. Test: `test_servers_from_one_disk_image_are_different_shards`.

@@ -17,7 +17,7 @@ from crossfeed.model.predicates import unite_predicates
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.model.types import covers_source_type
 from crossfeed.sources.base import Source
-from crossfeed.sources.identity import check_distinct_shards
+from crossfeed.sources.identity import check_shard_identities
 from crossfeed.sources.rate_limit import RateLimiter
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.records import (
@@ -103,8 +103,8 @@ class SourceCatalog:
             schema = shards[0].schema
             if len(shards) > 1:
                 names = [schema.name]
-                locations = self._query_shards(source_name, lambda item: item.fetch_identity(names).locations)
-                check_distinct_shards(source_name, dict(enumerate(locations)))
+                identities = self._query_shards(source_name, lambda item: item.fetch_identity(names))
+                check_shard_identities(source_name, identities)
             for shard, description in enumerate(shards):
                 schema = _add_enum_values(schema, description.schema)
                 _check_same_schema(schema, _add_enum_values(description.schema, schema), shard)

@@ -1,12 +1,17 @@
 """A URL that leads to several servers in turn."""
 
 import shutil
-from contextlib import closing
+from contextlib import closing, nullcontext
+from functools import partial
+from types import SimpleNamespace
 
+import pyarrow as pa
 import pytest
 
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.sources.base import SessionRequest
+from crossfeed.sources.clickhouse.catalog import fetch_table_identity
+from crossfeed.sources.identity import check_shard_identities
 from crossfeed.testbed.clickhouse import ClickHouseServer
 from tests.sources.clickhouse.database import Database
 
@@ -48,24 +53,9 @@ def test_servers_from_one_disk_image_are_different_shards(tmp_path):
         assert locations and locations.isdisjoint(fetch_locations(clone))
 
 
-@pytest.mark.parametrize(
-    ("paths", "shared_ids", "is_same_shard"),
-    [
-        ([f"/tables/{TABLE_UUID}/1"] * 2, [], True),
-        ([f"/tables/{TABLE_UUID}/1", f"/tables/{TABLE_UUID}/2"], [], False),
-        (["/tables/1/rates"] * 2, ["a", "a"], True),
-        (["/tables/1/rates"] * 2, ["a", "b"], False),
-        pytest.param(
-            ["/tables/1/rates"] * 2,
-            [],
-            True,
-            marks=pytest.mark.xfail(strict=True, reason="two Keeper ensembles can have the same path"),
-        ),
-    ],
-)
-def test_replicas_of_one_table_are_one_shard(tmp_path, paths, shared_ids, is_same_shard):
+def fetch_replica_identities(tmp_path, paths, shared_ids):
     """Without a Keeper, ATTACH creates a read-only replica, and a view can take the name system.zookeeper."""
-    locations = []
+    identities = []
     for index, path in enumerate(paths):
         with ClickHouseServer(tmp_path / str(index)) as server:
             Database(server.url).execute(
@@ -73,10 +63,54 @@ def test_replicas_of_one_table_are_one_shard(tmp_path, paths, shared_ids, is_sam
                 f"ATTACH TABLE shop.rates UUID '{TABLE_UUID}' (id Int64) "
                 f"ENGINE ReplicatedMergeTree('{path}', 'replica{index}') ORDER BY id",
             )
-            if shared_ids:
+            if index < len(shared_ids):
                 Database(server.url).execute(
                     f"CREATE VIEW system.zookeeper AS SELECT '{path}' AS path, 'table_shared_id' AS name, "
                     f"'{shared_ids[index]}' AS value, toDateTime(0) AS ctime"
                 )
-            locations.append(fetch_locations(server))
-    assert bool(locations[0] & locations[1]) == is_same_shard
+            identities.append(Database(server.url).create_source().fetch_identity(["shop.rates"]))
+    return identities
+
+
+@pytest.mark.parametrize(
+    ("paths", "shared_ids", "is_same_shard"),
+    [
+        ([f"/tables/{TABLE_UUID}/1"] * 2, [], True),
+        ([f"/tables/{TABLE_UUID}/1", f"/tables/{TABLE_UUID}/2"], [], False),
+        (["/tables/1/rates"] * 2, ["a", "a"], True),
+        (["/tables/1/rates"] * 2, ["a", "b"], False),
+        (["/tables/1/rates", "/tables/2/rates"], [], False),
+    ],
+)
+def test_replicas_of_one_table_are_one_shard(tmp_path, paths, shared_ids, is_same_shard):
+    identities = fetch_replica_identities(tmp_path, paths, shared_ids)
+    assert bool(identities[0].locations & identities[1].locations) == is_same_shard
+    if not is_same_shard:
+        check_shard_identities("warehouse", identities)
+
+
+@pytest.mark.parametrize("shared_ids", [[], ["a"]])
+def test_shards_with_one_path_in_an_unreadable_keeper_are_refused(tmp_path, shared_ids):
+    identities = fetch_replica_identities(tmp_path, ["/tables/1/rates"] * 2, shared_ids)
+    with pytest.raises(ConfigError, match=r"GRANT SELECT ON system\.zookeeper"):
+        check_shard_identities("warehouse", identities)
+
+
+@pytest.mark.parametrize(
+    ("macros", "message"),
+    [("12", None), ("11", "' lead to the same data"), (["1", None], r"GRANT SELECT ON system\.replicas")],
+)
+def test_macros_stand_in_for_an_unreadable_system_replicas(macros, message):
+    """The test server has neither grants nor macros, so its replies are written out."""
+
+    def fetch_table(index, query):
+        if "system.tables" in query:
+            engine = "ReplicatedMergeTree('/tables/{uuid}/{shard}', '{replica}') ORDER BY id"
+            return pa.table({"location": [str(index)], "engine_full": [engine], "table_uuid": [TABLE_UUID]})
+        if "getMacro('shard')" in query and macros[index]:
+            return pa.table({"value": [macros[index]]})
+        raise ConfigError("Not enough privileges")
+
+    clients = [SimpleNamespace(fetch_table=partial(fetch_table, index)) for index in range(2)]
+    with pytest.raises(ConfigError, match=message) if message else nullcontext():
+        check_shard_identities("warehouse", [fetch_table_identity(client, "rates") for client in clients])

@@ -13,6 +13,7 @@ from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.clickhouse.client import SERVER_ID, Client, quote_name
 from crossfeed.sources.clickhouse.types import TypeMapping, map_type
+from crossfeed.sources.identity import SourceIdentity
 from crossfeed.sources.warehouse import check_column_types
 
 # Other engines do not read one snapshot, or, like Kafka, consume the rows that they return.
@@ -22,6 +23,12 @@ _SIGN_COLUMN_PATTERN = re.compile(
     r"\w*VersionedCollapsingMergeTree\((?:'(?:[^'\\]|\\.)*', )*(`(?:[^`\\]|\\.)*`|\w+)"
 )
 _UUID_PATTERN = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+_KEEPER_PATH_PATTERN = re.compile(r"Replicated\w*\('((?:[^'\\]|\\.)*)'")
+_REPLICAS_HINT = "List one replica of each shard, and run on each: GRANT SELECT ON system.replicas TO USER"
+_KEEPER_HINT = (
+    "List one replica of each shard. If the servers use different Keepers, check that those answer, and run "
+    "on each server: GRANT SELECT ON system.zookeeper TO USER"
+)
 _LISTED_NAME_COUNT = 20
 
 
@@ -51,32 +58,47 @@ def fetch_server_identity(client: Client) -> str:
     return row["server_id"]
 
 
-def fetch_table_locations(client: Client, name: str) -> set[str]:
-    """Return the `SourceIdentity.locations` of the table with the canonical `name`.
+def fetch_table_identity(client: Client, name: str) -> SourceIdentity:
+    """Return the locations of the table with the canonical `name`.
 
     Servers from one disk image have one UUID, so a location also has the host and the directories. A
     Keeper path without a UUID can exist in several Keeper ensembles, so it does not identify a table alone.
     """
     database, table = _format_name(name)
-    locations = set()
+    locations, possible_locations = set(), {}
     for row in _fetch_rows(
         client,
         f"SELECT concat('table ', database, '.', name, ' of ', {SERVER_ID}, ' on ', hostName(), ' in ', "
-        f"toString(data_paths)) AS location, engine FROM system.tables WHERE database = {database} "
-        f"AND name = {table}",
+        "toString(data_paths)) AS location, engine_full, toString(uuid) AS table_uuid FROM system.tables "
+        f"WHERE database = {database} AND name = {table}",
     ):
         locations.add(row["location"])
-        if row["engine"].startswith("Replicated"):
-            query = (
-                f"SELECT zookeeper_path FROM system.replicas WHERE database = {database} AND table = {table}"
-            )
-            with suppress(ConfigError):  # The grant on system.replicas is optional.
-                for path in (replica["zookeeper_path"] for replica in _fetch_rows(client, query)):
-                    if _UUID_PATTERN.search(path):
-                        locations.add(f"replicated table {path}")
-                    else:
-                        locations |= _fetch_keeper_locations(client, path)
-    return locations
+        if match := _KEEPER_PATH_PATTERN.match(row["engine_full"]):
+            template = match[1].replace("{uuid}", row["table_uuid"])
+            path = _fetch_keeper_path(client, name, template)
+            possible_locations[f"Keeper path template {template}"] = "" if path else _REPLICAS_HINT
+            if path and _UUID_PATTERN.search(path):
+                locations.add(f"replicated table {path}")
+            elif path:
+                locations |= (keeper_locations := _fetch_keeper_locations(client, path))
+                possible_locations[f"Keeper path {path}"] = "" if keeper_locations else _KEEPER_HINT
+    return SourceIdentity(frozenset(locations), possible_locations=possible_locations)
+
+
+def _fetch_keeper_path(client: Client, name: str, template: str) -> str | None:
+    """Return `template`, the path of the table `name`, without macros. None if the user may not read them."""
+    database, table = _format_name(name)
+    query = f"SELECT zookeeper_path FROM system.replicas WHERE database = {database} AND table = {table}"
+    with suppress(ConfigError):
+        for row in _fetch_rows(client, query):
+            return row["zookeeper_path"]
+
+    def fetch_macro(match: re.Match[str]) -> str:
+        return _fetch_rows(client, f"SELECT getMacro({format_str(match[1])}) AS value")[0]["value"]
+
+    with suppress(CrossfeedError):  # Older servers need no grant for this.
+        return re.sub(r"\{(.*?)\}", fetch_macro, template)
+    return None
 
 
 def _fetch_keeper_locations(client: Client, path: str) -> set[str]:

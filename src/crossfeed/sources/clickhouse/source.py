@@ -22,7 +22,7 @@ except ImportError:
 from crossfeed.sources.clickhouse.catalog import (
     fetch_catalog_table,
     fetch_server_identity,
-    fetch_table_locations,
+    fetch_table_identity,
     resolve_table,
 )
 from crossfeed.sources.clickhouse.checksums import LiveChecksums
@@ -48,8 +48,14 @@ class ClickHouseSource(Source[ClickHouseConfig]):
         self, table_names: Sequence[str], checkpoint: Checkpoint | None = None
     ) -> SourceIdentity:
         with closing(Client(self.context)) as client:
-            locations = frozenset().union(*(fetch_table_locations(client, name) for name in table_names))
-            return SourceIdentity(locations, fetch_server_identity(client))
+            tables = [fetch_table_identity(client, name) for name in table_names]
+            return SourceIdentity(
+                frozenset().union(*(table.locations for table in tables)),
+                fetch_server_identity(client),
+                possible_locations=dict(
+                    item for table in tables for item in table.possible_locations.items()
+                ),
+            )
 
     def profile_table(self, table: TableSchema) -> TableProfile:
         """There are no lookups, because the server cannot read a table as of an earlier poll."""
