@@ -3,6 +3,7 @@
 import random
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from functools import partial
 
 import pytest
 import valkey
@@ -409,6 +410,32 @@ def test_key_on_two_nodes_has_the_value_that_clients_see(cluster, source_index):
         follow_until(replica, lambda: get_counts(replica) == cluster.counts)
 
 
+@pytest.mark.parametrize("has_string_table", [False, True])
+def test_imported_copy_is_no_row_while_the_owners_key_has_another_type(cluster, has_string_table):
+    source, target = cluster.nodes
+    pair = next(pair for pair, owner in cluster.owners.items() if owner is source)
+    slot, key = key_slot(b"%d" % pair), list_keys(pair)[0]
+    migration = ("MIGRATE", "127.0.0.1", target.port, key, 0, 60000)
+    tables = TABLES | (
+        {"texts": TABLES["accounts"] | {"value_column": "balance"}} if has_string_table else {}
+    )
+    with start_replica(source.url, tables) as replica:
+        run_commands(target.client, f"CLUSTER SETSLOT {slot} IMPORTING {source.node_id}")
+        run_commands(source.client, f"CLUSTER SETSLOT {slot} MIGRATING {target.node_id}")
+        source.client.execute_command(*migration, "COPY")
+        replica.catch_up()
+        source.client.set(key, 1)
+        for _ in range(2):
+            replica.catch_up()
+            assert (pair, 0) not in replica.rows["accounts"]
+            replica.reopen()
+        with replica.source.open_table_reader(replica.tables["accounts"]) as parts:
+            assert sum(rows.num_rows for rows in parts) == 2 * PAIR_COUNT - 1
+        source.client.delete(key)  # Clients are now redirected to the copy.
+        replica.catch_up()
+        assert (pair, 0) in replica.rows["accounts"]
+
+
 @pytest.mark.parametrize("gets_keys", [False, True])
 def test_detached_replica_with_slots_does_not_keep_the_stored_copy(cluster, gets_keys):
     """It is the only heir of the replication ID, and gets one slot, or all keys but the deleted ones."""
@@ -591,6 +618,33 @@ def test_key_that_is_renamed_before_its_slot_moves_has_one_row(
         for _ in range(3):
             wait_until(lambda: replica.read_batch(0.1))
             assert len(replica.rows["accounts"]) == 2 * PAIR_COUNT
+
+
+def test_key_that_is_renamed_between_two_migrations_has_one_row(cluster, monkeypatch):
+    """The first cut has only the first migration, although the slot has returned since."""
+
+    def advance_to_first_migration(follower, duration):
+        offset = offsets[follower.stream.replication_id]
+        while follower.stream.received_offset < offset:
+            follower.stream.receive(duration)
+        follower.apply_until(max(offset, follower.stream.offset))
+
+    source, target = cluster.nodes
+    pair = next(pair for pair, owner in cluster.owners.items() if owner is source)
+    names = [f"account:{{{pair}}}:{side}" for side in (0, 2)]
+    source.client.delete(*list_keys(pair)[1:])
+    with start_replica(source.url, TABLES) as replica:
+        cluster.migrate_keys(pair, target)
+        infos = [node.client.info("replication") for node in cluster.nodes]
+        offsets = {info["master_replid"]: info["master_repl_offset"] for info in infos}
+        for node in replica.session._servers._live_nodes:
+            advance_to_first_migration(node.follower, 0.1)
+            wait_until(partial(node.follower.resolve, 0.1))
+        target.client.rename(*names)
+        cluster.migrate_keys(pair, source)
+        monkeypatch.setattr(Follower, "advance", advance_to_first_migration)
+        wait_until(lambda: replica.read_batch(0.1))
+        assert len(replica.rows["accounts"]) == 2 * PAIR_COUNT - 1
 
 
 @pytest.fixture(params=[0, 1], ids=["to_higher_slots", "to_lower_slots"])

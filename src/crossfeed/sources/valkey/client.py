@@ -95,14 +95,15 @@ class Client:
     def fetch_info(self, section: str) -> dict[str, str]:
         return _parse_info(self.execute("INFO", section))
 
-    def fetch_types(self, keys: Sequence[bytes]) -> list[bytes]:
-        """Return the type of each of `keys` for which the server does not redirect clients."""
+    def fetch_types(self, keys: Sequence[bytes]) -> dict[bytes, bytes]:
+        """Return the type of each of `keys` that exists, unless the server redirects clients for it."""
         requests = [("TYPE", key) for key in keys]
         with self._lock:
             self._finish_prefetch()
             replies = self.connection.execute_pipeline(requests)
         self._check_replies(requests, replies, ("MOVED ", "ASK "))
-        return [reply for reply in replies if isinstance(reply, bytes)]
+        pairs = zip(keys, replies, strict=True)
+        return {key: reply for key, reply in pairs if isinstance(reply, bytes) and reply != b"none"}
 
     def declares_keys(self, command_name: bytes) -> bool:
         """Return whether every hash or string that the command changes is known to be among its arguments."""

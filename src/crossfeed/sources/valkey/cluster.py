@@ -9,7 +9,7 @@ key, and then the source deletes it. So a cut is used only if it passes three te
    it.
 2. Nodes that have the same key agree on its value. Otherwise the source is behind, and is advanced past its
    delete. If its stream has none, as after a MIGRATE that timed out, the key's *owner* is the node that
-   serves its slot to clients. Only that value counts.
+   serves its slot to clients. Only that value counts, even if its type makes it no row.
 3. No key arrives before the transactions that wrote it. After an arrival, the other nodes are advanced past
    their commands on that key, or to their heads after an atomic migration.
 
@@ -68,6 +68,7 @@ class _Node:
     Attributes:
         stable_slots: Those of its last `SlotClaim`, which is read again after `claim_expires_at`.
         unserved_keys: Its keys outside `stable_slots`.
+        imported_keys: Those of them whose slots it is importing.
     """
 
     token: NodeToken
@@ -77,6 +78,7 @@ class _Node:
     stable_slots: set[int] = field(default_factory=set)
     claim_expires_at: float = 0.0
     unserved_keys: set[bytes] = field(default_factory=set)
+    imported_keys: set[bytes] = field(default_factory=set)
 
     def get_value(self, table_name: str, key: bytes) -> bytes | None:
         value = self.copies[table_name].get_exact(key)
@@ -125,13 +127,24 @@ class _Node:
         if time.monotonic() < self.claim_expires_at:
             keys = self._select_keys_outside(keys, self.stable_slots)
         if not keys:
-            self.unserved_keys = set()
+            self.unserved_keys, self.imported_keys = set(), set()
             return set()
         claim = fetch_slot_claim(self.client)
         self.stable_slots = claim.list_stable_slots()
         self.claim_expires_at = time.monotonic() + _CLAIM_LIFETIME_SECONDS
         self.unserved_keys = keys = self._select_keys_outside(keys, self.stable_slots)
-        return self._select_keys_outside(keys, claim.migrating_slots | expand_ranges(claim.imported_ranges))
+        self.imported_keys = keys - self._select_keys_outside(keys, expand_ranges(claim.imported_ranges))
+        return self._select_keys_outside(keys - self.imported_keys, claim.migrating_slots)
+
+    def select_other_types(self, keys: Sequence[bytes]) -> list[bytes]:
+        """Return the `keys` that the server now serves with a type that makes them a row of no table."""
+        assert self.client
+        copies = [(copy, b"hash" if copy.layout.is_hash else b"string") for copy in self.copies.values()]
+        return [
+            key
+            for key, key_type in self.client.fetch_types(keys).items()
+            if not any(key_type == row_type and copy.match(key) for copy, row_type in copies)
+        ]
 
     def scan_refused_slots(self) -> None:
         """Start a scan if the server now serves or imports a slot in which it has refused a read."""
@@ -270,7 +283,7 @@ class Cluster(ServerGroup):
         merged = {}
         written_keys = (node.list_written_keys(table_name) for node in self._nodes)
         for key in set(self._committed_owners).union(self._owners, *written_keys):
-            nodes = _sort_nodes(self._live_nodes, self._owners.get(key))
+            nodes = _select_nodes(self._live_nodes, self._owners.get(key))
             value = _find_value(node.get_value(table_name, key) for node in nodes)
             if value != self._get_committed_value(table_name, key):
                 merged[key] = value
@@ -318,7 +331,7 @@ class Cluster(ServerGroup):
         return Checkpoint(Position(self._generation, self._offset, text), msgspec.msgpack.encode(token))
 
     def _get_committed_value(self, table_name: str, key: bytes) -> bytes | None:
-        nodes = _sort_nodes(self._nodes, self._committed_owners.get(key))
+        nodes = _select_nodes(self._nodes, self._committed_owners.get(key))
         return _find_value(node.get_committed_value(table_name, key) for node in nodes)
 
     def _check_primaries(self, client: Client | None) -> None:
@@ -331,7 +344,7 @@ class Cluster(ServerGroup):
         if offsets := self._find_departure_offsets():
             return offsets
         absent_keys, conflicting_keys, deleting_nodes = set(), set(), set()
-        remaining_keys = set()  # Those that some node still has after a delete, a conflict or an abort.
+        remaining_keys: set[bytes] = set()  # Still on some node after a delete, conflict, import or abort.
         for node in self._live_nodes:
             for name in node.copies:
                 written_keys = node.list_written_keys(name)
@@ -343,10 +356,15 @@ class Cluster(ServerGroup):
                     if len(values) > 1:
                         conflicting_keys.add(key)
                     elif values and (key in absent_keys or key in self._committed_owners):
-                        remaining_keys.add(key)
+                        holders = (other for other in self._live_nodes if other.has_key(key))
+                        has_two_types = any(other.get_value(name, key) is None for other in holders)
+                        (conflicting_keys if has_two_types else remaining_keys).add(key)
         for node in deleting_nodes:  # The delete may be a migration.
             node.claim_expires_at = 0.0
         remaining_keys |= self._find_aborted_imports()
+        for node in self._live_nodes:
+            for name in node.copies if node.imported_keys else ():
+                remaining_keys |= node.imported_keys & node.list_written_keys(name)
         self._owners = {}
         if not absent_keys and not conflicting_keys and not remaining_keys:
             return None
@@ -356,15 +374,17 @@ class Cluster(ServerGroup):
         unserved_keys = self._find_unserved_keys(remaining_keys | conflicting_keys)
         orphaned_keys = {key for key, number in unserved_keys.items() if number == _NO_OWNER}
         outdated_keys = conflicting_keys | orphaned_keys
+        arriving_keys = absent_keys.union(self._committed_owners)
         self._receive_heads()
         for node in self._live_nodes:
-            stream = node.follower.stream
+            stream, own_orphans = node.follower.stream, set(filter(node.has_key, orphaned_keys))
             for command, end_offset in stream.peek(stream.offset, stream.received_offset):
                 command_name = command[0].upper()
                 if (
-                    (command_name == b"RESTORE-ASKING" and command[1] in absent_keys)
+                    (command_name == b"RESTORE-ASKING" and command[1] in arriving_keys)
                     or ((absent_keys or orphaned_keys) and is_import_end(command))
                     or (command_name in (b"DEL", b"UNLINK") and not outdated_keys.isdisjoint(command))
+                    or not own_orphans.isdisjoint(command)
                 ):
                     offsets[node] = end_offset
         if offsets:
@@ -415,6 +435,10 @@ class Cluster(ServerGroup):
             if not any(is_in_ranges(claim.ranges, key) for claim, _ in holders):
                 importers = (node for claim, node in holders if is_in_ranges(claim.imported_ranges, key))
                 numbers[key] = next((node.token.number for node in importers), _NO_OWNER)
+        for claim, node in claims:  # A key of a type that no table has hides an imported copy too.
+            served_keys = [k for k in numbers if numbers[k] != _NO_OWNER and is_in_ranges(claim.ranges, k)]
+            if served_keys:
+                numbers |= dict.fromkeys(node.select_other_types(served_keys), _NO_OWNER)
         return numbers
 
     def _find_owners(self, keys: Set[bytes]) -> dict[bytes, int]:
@@ -435,13 +459,9 @@ class Cluster(ServerGroup):
                     stream.receive(0)
 
 
-def _sort_nodes(nodes: list[_Node], owner_number: int | None) -> list[_Node]:
-    """Return `nodes` with a key's owner first, if it has one, or none of them for `_NO_OWNER`."""
-    if owner_number == _NO_OWNER:
-        return []
-    return (
-        nodes if owner_number is None else sorted(nodes, key=lambda node: node.token.number != owner_number)
-    )
+def _select_nodes(nodes: list[_Node], owner_number: int | None) -> list[_Node]:
+    """Return the `nodes` whose values of a key count: its owner if it has one, or none for `_NO_OWNER`."""
+    return nodes if owner_number is None else [node for node in nodes if node.token.number == owner_number]
 
 
 def _find_value(values: Iterator[bytes | None]) -> bytes | None:

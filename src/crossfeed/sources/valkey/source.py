@@ -133,8 +133,8 @@ def _scan_rows(client: Client, layout: TableLayout, primaries: Sequence[Client])
             values |= client.read_keys({layout: keys}, checks_existence=True).values[layout]
         for owner, slots in slots_by_owner.items():
             if imported_keys := [key for key in values if slots and compute_slot(key) in slots]:
-                owned = owner.read_keys({layout: imported_keys}, checks_existence=True).values[layout]
-                values = {key: value for key, value in values.items() if owned.get(key) is None}
+                for key in owner.fetch_types(imported_keys):
+                    del values[key]
         if rows := {key: value for key, value in values.items() if isinstance(value, bytes)}:
             yield layout.build_rows(list(rows), list(rows.values()))
 
@@ -158,8 +158,7 @@ def _check_table(client: Client, layout: TableLayout, sample: Sequence[bytes]) -
     if layout.is_hash and not client.is_cluster_node:
         client.execute("HGET", example_key, "")
     client.read_scan_page(layout, b"0")
-    type_counts = Counter(client.fetch_types(sample))
-    del type_counts[b"none"]
+    type_counts = Counter(client.fetch_types(sample).values())
     expected_type = b"hash" if layout.is_hash else b"string"
     if type_counts and expected_type not in type_counts:
         actual_type = type_counts.most_common(1)[0][0].decode()
