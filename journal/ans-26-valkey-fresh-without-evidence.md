@@ -9,7 +9,11 @@ without the primary's PING makes the source unreachable.
 The first version took the number of replicas from `num-slaves`. That includes capture itself after ten seconds, so any outage of the
 Sentinels stopped capture. It now comes from `SENTINEL REPLICAS` at the start of a session, and from the replicas that capture has seen since.
 
-Open: a replica whose primary capture cannot reach, and whose stream flows but is late. The stream has no timestamps, so that
+The developer found that only a session's start looked for the primary. A cut of that link ended the session, and the next one silently measured the lag at the replica for good.
+Capture now asks again every 20 s, and meanwhile reports that the replica's lag is unknown. Cost: up to 2 s more reported lag at each attempt.
+Test: `test_lag_is_reported_as_unknown_until_the_primary_answers`.
+
+Open: the views are still `fresh` with a replica whose primary capture cannot reach, and whose stream flows but is late. The stream has no timestamps, so that
 replica looks like a current one: a stream that is always 60 s late has the same bytes at the same intervals as that of a primary whose writes came 60 s later.
 Counting PINGs would show only a growing delay, and the times in `PEXPIREAT` include an unknown TTL. Refusing such a replica would refuse a documented setup. Cost: one more connection, and 2 s at the start of a session if the primary does not answer.
 

@@ -23,6 +23,9 @@ No fix is possible for the rest, because the same observation must start a repai
 | Another Valkey | A restart from an AOF: the run ID and both replication IDs are new, the address may be too, and capture may not write a marker |
 | Another Delta Lake directory | Tables that were deleted and written again at their paths: each has a new table id, and the directory has none |
 
+Refusing another Delta table id would refuse the repair of a recreated table, which the released manual promises. Its `createdTime` does not separate the cases: a staging table
+can be newer than the last captured commit, and a replacement that is renamed into place can be older. Nor does the resolved path, since a mount or a bucket's endpoint changes beneath it.
+
 Cost: after `pg_upgrade`, or a restore into a new cluster at the same address, the views wait for an edit of the URL.
 Test: `test_other_database_behind_the_same_url_needs_an_edit_of_the_url`.
 Expected failure for Valkey and Delta Lake: `test_another_database_has_another_identifier`.

@@ -8,7 +8,9 @@ With a prompt log that takes one look ahead. After 5 s the checkpoints go on wit
 stored, so a session that resumes from such a checkpoint reports a gap in the table.
 
 Open: with a late log, the table's own views wait for one length of the delay, and for longer if such updates go on. The value at the position
-is then in neither the event nor the server, and capture has no copy of the document.
+is then in neither the event nor the server, and capture has no copy of the document. For example, let the events set `meta.b` and then `meta.a`. Every earlier value of
+`meta.a` gives the same events and the same present document, but another `meta` between them. So no read can fix this. Only the workers' mirrors have that value. They would have to apply
+patches to JSON text, which are not blind writes, as backfills, repairs and lookups require, and an event does not give the fields' order either.
 
 Tests: `test_capped_collection_is_exact_at_every_checkpoint`, `test_unread_document_in_a_late_log_holds_only_its_table`.
 Expected failure: `test_unread_document_in_a_late_log_does_not_hold_its_table`.

@@ -15,7 +15,13 @@ lowers the stored epoch nor confirms the primary. The flag `s_down` would come 3
 
 Cost: if most of the listed Sentinels have been retired without `SENTINEL RESET`, a missing replica makes the views `stale`.
 
-Open: a Sentinel user without `+sentinel|sentinels`. Its Sentinels look like recreated ones, and distrusting them would make the views `stale` whenever a replica is down.
+Without `+sentinel|sentinels`, a stale Sentinel looked like a recreated one, and capture went back to the old primary. A lower epoch now needs a Sentinel that lists
+its peers or has none, and the error names the grant. Cost: after Sentinels are recreated for another primary, such a user needs the grant.
 
-Tests: `test_lower_epoch_of_an_isolated_sentinel_is_refused_while_the_primary_is_unreachable`, with the expected failure, and
+Open: without that grant, capture stays on a replaced primary if it has never reached a current Sentinel. No row reverts, but the lag is understated. `SENTINEL MASTER` has no
+state of the peers, and the primary sees only a missing replica, so the replies equal those after a replica's crash. Distrusting them would stop the setup that the last
+release documents whenever a replica is down, which includes every failover.
+
+Tests: `test_lower_epoch_of_an_isolated_sentinel_is_refused_while_the_primary_is_unreachable` and
 `test_isolated_sentinel_does_not_confirm_a_primary_that_has_lost_a_replica`.
+Expected failure: `test_isolated_sentinel_does_not_confirm_a_primary_without_permission_to_list_its_peers`.

@@ -161,8 +161,8 @@ class SessionRequest:
         backfilling_tables: Names of the tables whose backfill has not ended.
         chunk_row_count: The target size of a chunk. Tests lower it.
         first_generation: The generation of the log that begins if there is no checkpoint.
-        repairing_tables: Names of the tables that will be compared with the source. A connector's own copy
-            of one is not to be trusted.
+        repairing_tables: Names of the tables that will be loaded from the source or compared with it. A
+            connector's own copy of one is not to be trusted.
         database_id: The `SourceIdentity.database_id` that the caller has accepted, if any.
     """
 

@@ -118,6 +118,23 @@ def test_published_write_survives_a_failover_that_loses_it(servers):
         assert (2,) in replica.rows["tiers"]
 
 
+def test_lag_is_reported_as_unknown_until_the_primary_answers(servers, monkeypatch):
+    primary, standby, proxy = servers
+    monkeypatch.setattr("crossfeed.sources.waits.REPORT_DELAY", 0)
+    monkeypatch.setattr("crossfeed.sources.valkey.replication_info._UPSTREAM_RETRY_SECONDS", 0)
+    client = connect(primary)
+    run_commands(client, "ACL SETUSER default -info")
+    with start_replica(standby.url) as replica:
+        waits = replica.source.context.waits
+        replica.catch_up()
+        unknown_message = waits.describe_overdue()
+        proxy.set_delay(600, log_only=True)
+        run_commands(client, "HSET tier:2 points 2; ACL SETUSER default +info")
+        primary_offset = client.info("replication")["master_repl_offset"]
+        assert replica.session.fetch_head()[1] >= primary_offset
+        assert "lag is unknown" in unknown_message and waits.describe_overdue() is None
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stream has no timestamps")
 def test_head_of_a_late_replica_is_not_reached_without_access_to_its_primary(servers):
     primary, standby, proxy = servers

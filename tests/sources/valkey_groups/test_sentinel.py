@@ -6,6 +6,8 @@ import valkey
 
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.sources.valkey.topology import find_sentinel_primary
+from crossfeed.sources.valkey.urls import parse_url
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers.ports import PortReservation
 from crossfeed.testbed.servers.valkey_groups import SentinelServer
@@ -219,18 +221,7 @@ def add_unreachable_peers(sentinel):
     wait_until(are_peers_silent)
 
 
-@pytest.mark.parametrize(
-    "acl_rule",
-    [
-        "+sentinel|sentinels",
-        pytest.param(
-            "-sentinel|sentinels",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="it looks like a recreated Sentinel"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("acl_rule", ["+sentinel|sentinels", "-sentinel|sentinels"])
 def test_lower_epoch_of_an_isolated_sentinel_is_refused_while_the_primary_is_unreachable(
     service, stale_sentinel, acl_rule
 ):
@@ -245,6 +236,15 @@ def test_lower_epoch_of_an_isolated_sentinel_is_refused_while_the_primary_is_unr
         standby.kill()
         with pytest.raises(TransientError, match=str(standby.port)):
             replica.reopen()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SENTINEL MASTER does not show silent peers")
+def test_isolated_sentinel_does_not_confirm_a_primary_without_permission_to_list_its_peers(service):
+    _, _, sentinel, url = service
+    add_unreachable_peers(sentinel)
+    run_commands(connect(sentinel), "ACL SETUSER default -sentinel|sentinels")
+    context = build_source(url).context
+    assert not find_sentinel_primary(context, parse_url(url, context.label)).is_confirmed
 
 
 def test_isolated_sentinel_does_not_confirm_a_primary_that_has_lost_a_replica(service):

@@ -33,6 +33,21 @@ def test_repair_reads_the_server_and_not_captures_copy(tmp_path):
             pipeline.wait_for(lambda: pipeline.query("SELECT * FROM tiers") == [(1, 3)])
 
 
+def test_view_without_donors_reads_the_server_and_not_captures_copy(tmp_path):
+    with build_server(tmp_path / "server") as server, connect(server) as client:
+        client.hset("tier:1", "points", 1)
+        config_path = tmp_path / "crossfeed.toml"
+        config_path.write_text('views.ids.sql = "SELECT id FROM crm.tiers"' + CONFIG.format(url=server.url))
+        with ObservedPipeline(config_path, worker_count=1) as pipeline:
+            for name in ("ids", "tiers"):
+                pipeline.wait_for_status(name, "fresh")
+        client.eval(UNLOGGED_WRITE, 0)
+        pipeline.run_command("drop", "--view", "tiers", "--yes")
+        with ObservedPipeline(config_path, worker_count=1) as pipeline:
+            pipeline.wait_for_status("tiers", "fresh")
+            assert pipeline.query("SELECT * FROM tiers") == [(1, 2)]
+
+
 @pytest.mark.parametrize(
     ("name", "is_scanned"), [("LOYALTY.AWARD", True), ("JSON.SET", False), ("VADD", False)]
 )

@@ -140,6 +140,9 @@ class CaptureSession:
         repairing = {
             r.table.name for r in requests if r.repair_number and not any(map(r.is_served_by, stored))
         }
+        repairing |= {
+            r.table.name for r in requests if r.is_scanned and not any(map(r.is_served_by, value.backfills))
+        }
         request = SessionRequest(
             tables,
             value.checkpoint,

@@ -18,6 +18,7 @@ _SETTINGS_LIFETIME_SECONDS = 1.0
 # Without CONFIG GET, INFO shows only that min-replicas-to-write is positive. The lag is the server's default.
 _ASSUMED_SETTINGS = (1, 10)
 _UPSTREAM_TIMEOUT_SECONDS = 2.0
+_UPSTREAM_RETRY_SECONDS = 20.0
 _MAX_CHAIN_LENGTH = 8
 # A primary sends a PING every `repl-ping-replica-period`, which is 10 seconds by default.
 _MAX_SILENT_SECONDS = 11
@@ -83,19 +84,34 @@ class Upstream:
     """Finds the head of the log for a server that may be a replica, whose own offset can be late."""
 
     def __init__(self, context: ShardContext, client: Client, resources: ExitStack) -> None:
+        self._context = context
         self._client = self._top = client
-        info = client.fetch_info("replication")
+        self._resources = resources
+        self._next_attempt_at = 0.0
+        self._connect_upstream(client.fetch_info("replication"))
+
+    def _connect_upstream(self, info: Mapping[str, str]) -> Mapping[str, str]:
+        """Go upstream from the server with `info`. Return the `info` of the furthest one that answers."""
+        if info["role"] == "master" or time.monotonic() < self._next_attempt_at:
+            return info
         # A replica's primary may be in another network, or lack the user.
         with suppress(CrossfeedError):
             for _ in range(_MAX_CHAIN_LENGTH):
                 if info["role"] == "master":
                     break
-                address = Address(info["master_host"], int(info["master_port"]))
-                parent = Client(context, address, client.connection.login, _UPSTREAM_TIMEOUT_SECONDS)
-                parent_info = resources.enter_context(closing(parent)).fetch_info("replication")
-                if parent_info["master_replid"] != info["master_replid"]:
-                    break
+                address, login = (
+                    Address(info["master_host"], int(info["master_port"])),
+                    self._top.connection.login,
+                )
+                with ExitStack() as on_error:
+                    parent = Client(self._context, address, login, _UPSTREAM_TIMEOUT_SECONDS)
+                    parent_info = on_error.enter_context(closing(parent)).fetch_info("replication")
+                    if parent_info["master_replid"] != info["master_replid"]:
+                        break
+                    self._resources.enter_context(on_error.pop_all())
                 self._top, info = parent, parent_info
+        self._next_attempt_at = time.monotonic() + _UPSTREAM_RETRY_SECONDS
+        return info
 
     def fetch_head_offset(self, info: Mapping[str, str]) -> int:
         """Return the offset of the furthest reachable server upstream of the one that has this `info`."""
@@ -103,6 +119,9 @@ class Upstream:
         top_info = info if self._top is self._client else self._top.fetch_info("replication")
         if top_info["master_replid"] != info["master_replid"]:
             raise TransientError(f"{label} has changed its replication ID, as in a failover.")
+        top_info = self._connect_upstream(top_info)
+        subject = "the replica's primary to answer, without which the replica's own lag is unknown"
+        self._context.waits.set_wait("upstream", None if top_info["role"] == "master" else subject)
         is_silent = not 0 <= int(top_info.get("master_last_io_seconds_ago", 0)) <= _MAX_SILENT_SECONDS
         if is_silent:
             raise TransientError(

@@ -111,6 +111,8 @@ def find_sentinel_primary(
     requests = [request, ("SENTINEL", "GET-MASTER-ADDR-BY-NAME", service)]
     requests += [("SENTINEL", "REPLICAS", service)] if counts_replicas else []
 
+    may_be_isolated: dict[Address, bool] = {}
+
     def ask_sentinel(address: Address) -> SentinelPrimary | CrossfeedError:
         try:
             with closing(Connection(context, address, url.sentinel_login, _SENTINEL_TIMEOUT_SECONDS)) as link:
@@ -124,6 +126,8 @@ def find_sentinel_primary(
                 "Check that the URL's hosts are Sentinels, and its sentinel_service and sentinel_password.",
             )
         fields = dict(zip(reply[::2], reply[1::2], strict=True))
+        has_unlisted_peers = is_isolated is None and fields[b"num-other-sentinels"] != b"0"
+        may_be_isolated[address] = is_isolated or has_unlisted_peers or not checks_isolation
         # Until a failover ends, its leader has the new epoch in `fields`, but the old primary's address.
         epoch, host, port = int(fields[b"config-epoch"]), fields[b"ip"], fields[b"port"]
         if isinstance(announced, list):
@@ -141,17 +145,25 @@ def find_sentinel_primary(
     if answers := [result for result in results if isinstance(result, SentinelPrimary)]:
         primary, is_confirmed = max(answers), any(answer.is_confirmed for answer in answers)
         is_complete = is_confirmed and len(answers) == len(results)
-        if known_primary and known_primary.epoch > primary.epoch and not is_complete:
-            primary = known_primary
+        if known_primary and known_primary.epoch > primary.epoch:
+            is_proven = is_complete and not all(may_be_isolated.values())
+            if not is_complete or (not is_proven and primary.address == known_primary.address):
+                primary = known_primary
+            elif checks_isolation and not is_proven:
+                raise TransientError(
+                    f"{context.label}: Sentinel names {primary.address} in epoch {primary.epoch}, and may "
+                    f"have missed the failover to {known_primary.address} in epoch {known_primary.epoch}.",
+                    "If the Sentinels were recreated, grant their user +sentinel|sentinels.",
+                )
         return replace(primary, is_confirmed=is_confirmed)
     raise next(result for result in results if isinstance(result, CrossfeedError))
 
 
-def _is_isolated(sentinel: Connection, service: str) -> bool:
-    """Return whether the peers that do not answer `sentinel` are a majority, which can run a failover."""
+def _is_isolated(sentinel: Connection, service: str) -> bool | None:
+    """Return whether the peers that do not answer `sentinel` are a majority, or None if it does not say."""
     (peers,) = sentinel.execute_pipeline([("SENTINEL", "SENTINELS", service)])
     if isinstance(peers, hiredis.ReplyError):  # The permission is optional.
-        return False
+        return None
     silent_count = sum(
         b"disconnected" in fields[b"flags"] or int(fields[b"last-ping-sent"]) > _MAX_PEER_PING_MS
         for fields in (dict(zip(peer[::2], peer[1::2], strict=True)) for peer in peers)
