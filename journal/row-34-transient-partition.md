@@ -11,15 +11,24 @@ a backend may report it 10 s late, and a crash resets it.
 
 An ordinary table's only child seemed to leave no trace once `ANALYZE` had cleared the flag. But setting and clearing it are
 transactional updates, so the `xmin` of the table's row in `pg_class` changes. A session that finds another `xmin` than the
-stored one now skips to the head, as does any reading that finds the flag newly set. Within a session `xmin` is ignored: a
+stored one now skips to the head, as does any reading that finds the flag newly set. Within a session `xmin` alone does not: a
 table that is often truncated would keep a late log from every checkpoint. An earlier release stored no `xmin`, which counts
 as unchanged. Test: `test_only_child_that_left_before_an_analyze_is_noticed`.
 
-What remains: a join and a departure between two readings of a connected capture, with a position between the two. A dropped
-partition leaves no visible catalog row, and `pgoutput` sends nothing for DDL. Readings just before and after each position
-would only narrow the window. Closing it takes a lock on the parent from one reading to the next, which would block the
-application's `DETACH`. One case of `test_no_checkpoint_lacks_a_relation_that_left_before_its_batch_was_checked` is expected
-to fail.
+A join and a departure between two readings of a connected capture leave no visible catalog row, and `pgoutput` sends nothing
+for DDL. Readings around each position would only narrow the window, and a lock on the parent would block the application's `DETACH`.
+But the join invalidates the parent in every server process. So capture prepares `SELECT 'now'::timestamptz` with the parents as
+`regclass` constants, which the server records as dependencies (`ISREGCLASSCONST` in `setrefs.c`) and does not lock. An invalidation
+makes it analyze the statement again, which changes the time. Capture executes it after each reading. If the time has changed, it
+reads the catalog again, so that a later join must change the time again, and skips the positions since the reading before. An ordinary
+table's new `xmin` in `pg_class` skips them too, unless its file has changed.
+
+That costs one request for each batch. Harmless invalidations skip positions as well, and hold the shard while they recur in every batch.
+Tests: `test_no_checkpoint_lacks_a_relation_that_left_before_its_batch_was_checked`, and
+`test_no_checkpoint_lacks_a_further_child_that_left_within_its_batch`.
+
+What remains, as an expected failure: an only child, an `ANALYZE` and a `TRUNCATE` or rewrite, all between two readings. That looks like
+the `TRUNCATE` alone, and skipping for each would stop the shard of a table that is truncated continually.
 
 Cost: such a shard's backlog is one version, and is read again if capture fails meanwhile. With a late log, its position
 stands still for the length of the delay after each reconnection.

@@ -347,3 +347,24 @@ def test_partition_is_captured_after_its_detachment_was_rolled_back(parts, monke
             parts.assert_replicated(replica)
         replica.reopen()
         parts.assert_replicated(replica)
+
+
+def test_write_that_a_concurrent_detachment_waits_for_needs_no_repair(parts):
+    parts.execute("DROP TABLE other")
+    with parts.replicate("parts") as replica, parts.connect() as migration, ThreadPoolExecutor() as executor:
+        with parts.connect() as writer:
+            writer.execute("BEGIN; UPDATE parts SET amount = 0")
+            future = executor.submit(migration.execute, "ALTER TABLE parts DETACH PARTITION low CONCURRENTLY")
+            wait_until(lambda: parts.fetch_value("SELECT bool_or(inhdetachpending) FROM pg_inherits"))
+            replica.catch_up()
+        future.result()
+        parts.assert_replicated(replica)
+
+
+def test_partition_that_was_emptied_between_two_memberships_has_no_rows(parts):
+    with parts.replicate("parts") as replica:
+        parts.execute(f"{ATTACH_SPARE}; INSERT INTO parts VALUES (25)")
+        parts.execute("ALTER TABLE parts DETACH PARTITION spare")
+        parts.execute("TRUNCATE spare")
+        parts.execute(ATTACH_SPARE)
+        parts.assert_replicated(replica)

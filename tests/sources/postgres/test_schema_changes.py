@@ -93,7 +93,6 @@ HARMFUL_CHANGES = [
     ("DROP TABLE parts; ALTER TABLE spare RENAME TO parts", "another table has its name"),
     ("ALTER TABLE orders DROP CONSTRAINT orders_pkey", "its key changed"),
     ("CREATE TABLE child () INHERITS (orders)", "child now inherits"),
-    (f"{CREATE_PARTITION}; INSERT INTO parts VALUES (21); DROP TABLE parts_2", "parts_2 was detached"),
     ("ALTER TABLE parts_0 SET UNLOGGED", "parts_0 is unlogged"),
     (UNLOGGED_DELETE.format("parts_0"), "parts_0 was rewritten"),
     (f"{UNLOGGED_DELETE.format('parts_0')}; ALTER TABLE parts ADD COLUMN other int", "parts_0 was rewritten"),
@@ -311,18 +310,37 @@ def test_only_child_that_left_before_an_analyze_is_noticed(database, replica):
         (ADD_CHILD.replace("plain", "orders"), "DROP TABLE child"),
         ("ALTER TABLE orders RENAME TO staging", "ALTER TABLE staging RENAME TO orders"),
         ("ALTER SCHEMA public RENAME TO staging", "ALTER SCHEMA staging RENAME TO public"),
-        pytest.param(
+        (f"INSERT INTO spare VALUES (25); {ATTACH_PARTITION}", "DROP TABLE spare"),
+        (
             f"INSERT INTO spare VALUES (25); {ATTACH_PARTITION}",
-            "DROP TABLE spare",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the catalog has no trace of it"
-            ),
+            "ALTER TABLE parts DETACH PARTITION spare CONCURRENTLY",
+        ),
+        (f"{CREATE_PARTITION}; INSERT INTO parts VALUES (21)", "DROP TABLE parts_2"),
+        (ADD_CHILD.replace("plain", "orders"), "DROP TABLE child; ANALYZE orders"),
+        pytest.param(
+            ADD_CHILD.replace("plain", "orders"),
+            "DROP TABLE child; ANALYZE orders; TRUNCATE orders",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a TRUNCATE"),
         ),
     ],
 )
 def test_no_checkpoint_lacks_a_relation_that_left_before_its_batch_was_checked(
     database, replica, monkeypatch, join, leave
 ):
+    assert_batch_is_skipped(database, replica, monkeypatch, join, leave)
+
+
+@pytest.mark.parametrize("parent", ["plain", "first_child"])
+def test_no_checkpoint_lacks_a_further_child_that_left_within_its_batch(database, monkeypatch, parent):
+    database.execute("""
+        CREATE TABLE plain (id int PRIMARY KEY); CREATE TABLE first_child (PRIMARY KEY (id)) INHERITS (plain);
+        CREATE TABLE child (LIKE plain); INSERT INTO child VALUES (1)""")
+    with database.replicate("plain") as replica:
+        join = f"ALTER TABLE child INHERIT {parent}"
+        assert_batch_is_skipped(database, replica, monkeypatch, join, "DROP TABLE child")
+
+
+def assert_batch_is_skipped(database, replica, monkeypatch, join, leave):
     def read_part_and_leave(duration):
         monkeypatch.undo()
         part = wait_until(lambda: (item := log.read_part(duration)) and item.lsn >= joined_lsn and item)
@@ -337,6 +355,7 @@ def test_no_checkpoint_lacks_a_relation_that_left_before_its_batch_was_checked(
     replica.session._monitor._read_at = float("inf")  # A slow run must not count as a pause.
     replica.read_until(lambda: left_lsns)
     assert replica.checkpoint.position.offset >= left_lsns[0]
+    database.assert_replicated(replica)
 
 
 @pytest.mark.xfail(strict=True, raises=DataError, reason="the partition may have been unlogged meanwhile")

@@ -35,12 +35,10 @@ class DeferredTables:
 
     Attributes:
         errors: By the name of each deferred table, the cause.
-        has_removed_table: Whether the log may have changes to a table that has left the publication since.
     """
 
     def __init__(self, tables: Sequence[TableSchema]) -> None:
         self.errors: dict[str, str] = {}
-        self.has_removed_table = False
         self._tables = tables
         self._unauthorized_tables: list[TableSchema] = []
         self._locked_oids: list[list[int]] = []  # The relations of each postponed change to the publication.
@@ -84,11 +82,7 @@ class DeferredTables:
             self._locked_oids.append([relation.oid for relation in (tree.root, *tree.children)])
         other_tables = list_other_tables(connection, catalog)
         removed_names = remove_tables(connection, [name for _, name in other_tables])
-        for oid, name in other_tables:
-            if name in removed_names:
-                self.has_removed_table = True
-            else:
-                self._locked_oids.append([oid])
+        self._locked_oids += [[oid] for oid, name in other_tables if name not in removed_names]
         self._filtered_names = _find_filtered_tables(
             connection, [table.name for table in self.captured_tables]
         )

@@ -19,17 +19,6 @@ _OTHER_TABLES_QUERY = """
 SELECT prrelid::int8, prrelid::regclass::text FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
 WHERE pubname = %s AND prrelid <> ALL(%s::oid[])
 """
-# pg_get_publication_tables would lock every published table.
-_PUBLISHED_QUERY = """
-SELECT 1 FROM pg_publication p, pg_class c
-WHERE pubname = %(name)s
-  AND c.oid = ANY(%(oid)s::oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(%(oid)s::oid)))
-  AND (c.oid IN (SELECT prrelid FROM pg_publication_rel WHERE prpubid = p.oid) OR {})
-"""
-_PUBLISHED_SCHEMA_CONDITION = (
-    "relnamespace IN (SELECT pnnspid FROM pg_publication_namespace WHERE pnpubid = p.oid)"
-)
-_SCHEMA_PUBLICATIONS_VERSION = 150000
 _REMOVAL_TIMEOUT_SECONDS = 5.0
 
 
@@ -129,10 +118,3 @@ def drop_publication(connection: Connection) -> None:
         "SELECT 1 FROM pg_publication WHERE pubname = %s AND pg_has_role(pubowner, 'USAGE')", [name]
     ):
         connection.query(f"DROP PUBLICATION IF EXISTS {name}")
-
-
-def is_published(connection: Connection, oid: int) -> bool:
-    """Return whether the publication includes the relation `oid` now. Locks no table."""
-    has_schemas = connection.info.server_version >= _SCHEMA_PUBLICATIONS_VERSION
-    statement = _PUBLISHED_QUERY.format(_PUBLISHED_SCHEMA_CONDITION if has_schemas else "false")
-    return bool(connection.query(statement, {"name": get_object_name(connection.context), "oid": oid}))

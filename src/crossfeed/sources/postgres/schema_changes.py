@@ -14,7 +14,8 @@ partition's new file counts as harmful unless it provably comes from VACUUM FULL
 A harmful change is a gap in its table alone, unless it affects the whole publication. If it changes how the
 table is decoded or published, it also ends the session, and the next one captures the table as a new one.
 Partitions that leave or join a table are left to `partition_log`. One that joins and leaves between two
-readings leaves no trace, so after a pause in the readings, no checkpoint is given for a position within it.
+readings leaves no trace in the catalog. So no checkpoint is given for a position between two readings if its
+parent was invalidated meanwhile, or after a pause. The log's changes to it are ignored, and scans omit it.
 """
 
 import time
@@ -33,10 +34,10 @@ from crossfeed.sources.postgres.catalog import (
     fetch_catalog,
 )
 from crossfeed.sources.postgres.connection import Connection
+from crossfeed.sources.postgres.invalidations import InvalidationProbe
 from crossfeed.sources.postgres.object_names import ObjectNames, fetch_object_names, find_name_types
 from crossfeed.sources.postgres.partition_bounds import build_key_predicate
 from crossfeed.sources.postgres.pgoutput import Relation
-from crossfeed.sources.postgres.publication import is_published
 from crossfeed.sources.postgres.publication_filters import omits_needed_rows
 from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION, check_source_types, check_table
 from crossfeed.sources.postgres.transactions import Snapshot, emit_barrier, fetch_head_lsn
@@ -100,7 +101,8 @@ class CapturedSchema(msgspec.Struct):
         altered_until: By table name, an LSN that follows the last change to a captured column's catalog row.
         added_until: By OID, an LSN that follows the addition of a partition, until a checkpoint passes it.
         object_names: By the name of each OID alias type, such as `regclass`, that a captured column has.
-        rename_ranges: Exclusive bounds of the LSNs at which a table may have had another name.
+        rename_ranges: Exclusive bounds of the LSNs at which a table may have had another name, or a
+            partition or child that no reading showed.
     """
 
     catalog: Catalog = Catalog()
@@ -160,6 +162,7 @@ class SchemaMonitor:
         self.has_stale_decoder = connection.info.server_version < _ATTACH_INVALIDATION_VERSION
         self.decoder_restart_lsns: set[int] = set()
         self._removed_oids: set[int] = set()
+        self._probe = InvalidationProbe()
         self._read_at = float("-inf")
         self._log_lsn = 0
         self._verified_lsn = 0  # The accepted catalog shows all DDL that committed before it.
@@ -218,6 +221,7 @@ class SchemaMonitor:
             return None, altered_names
         previous, previous_lsn = self.schema.catalog, self._reading.flush_lsn
         self._refresh_catalog(connection)
+        self._check_invalidations(connection)
         self._check_detach_attempts(connection)
         while self.new_table_names:
             self._forget_empty_partitions(self.new_table_names.pop())
@@ -285,15 +289,6 @@ class SchemaMonitor:
             self.add_gap(table_name, "a partition was truncated")
         return predicate
 
-    def check_unknown_relation(self, connection: Connection, relation: Relation) -> None:
-        """Detect a partition that was added and removed between two readings of the catalog."""
-        if relation.oid in self._removed_oids or is_published(connection, relation.oid):
-            return
-        self.min_checkpoint_lsn = fetch_head_lsn(connection)
-        for name, table in self.schema.catalog.tables.items():
-            if table.root.kind == "p":
-                self.add_gap(name, f"partition {relation.name} was detached or dropped")
-
     def pass_checkpoint(self, lsn: int) -> dict[str, str]:
         """Forget the events before the checkpoint `lsn`, and return their gaps."""
         schema, gaps = self.schema, self.gaps
@@ -314,6 +309,19 @@ class SchemaMonitor:
         for table in self._tables:
             if omits_needed_rows(connection, self.schema.catalog, table):
                 raise TableRedefinedError(self._describe_gap(table.name, "its row filter is out of date"))
+
+    def _check_invalidations(self, connection: Connection) -> None:
+        """Call after a reading. If it follows an invalidation, repeat it, so that the probe precedes it."""
+        parent_oids = {
+            relation.oid
+            for table in self.schema.catalog.tables.values()
+            for relation in table.relations
+            if relation.kind == "p" or (table.root.kind == "r" and table.root.has_subclass)
+        }
+        if self._probe.detect_invalidation(connection, parent_oids):
+            self._refresh_catalog(connection)
+            if self._read_at != float("-inf"):  # `skip_unobserved_positions` covers the first reading.
+                self._skip_recent_positions(connection)
 
     def _check_detach_attempts(self, connection: Connection) -> None:
         """End the session if its stale decoder may have streamed a transaction that detached a partition.
@@ -441,8 +449,8 @@ class SchemaMonitor:
         for name, cause in self._find_redefinitions().items():
             raise TableRedefinedError(self._describe_gap(name, cause))
         names = [table.name for table in self._tables if table.name in self.schema.columns]
-        if any(old.tables[name].name_xmins not in ((), new.tables[name].name_xmins) for name in names):
-            self._skip_possible_rename(connection)
+        if any(_may_have_reverted_change(old.tables[name], new.tables[name]) for name in names):
+            self._skip_recent_positions(connection)
         for table in self._tables:
             if table.name not in self.schema.columns:
                 continue
@@ -462,7 +470,7 @@ class SchemaMonitor:
                 self.schema.altered_until[table.name] = fetch_head_lsn(connection)
         self.schema.catalog = new
 
-    def _skip_possible_rename(self, connection: Connection) -> None:
+    def _skip_recent_positions(self, connection: Connection) -> None:
         """Exclude the positions since the previous reading. A late log keeps its checkpoints before them."""
         head_lsn = fetch_head_lsn(connection)
         if self._log_lsn < self._verified_lsn:
@@ -473,8 +481,8 @@ class SchemaMonitor:
     def _may_have_missed_child(self, old: CatalogRelation, new: CatalogRelation) -> bool:
         """Return whether an ordinary table's first child may have joined and left between two readings.
 
-        TRUNCATE changes `xmin` too, and could keep a late log from every checkpoint. So `xmin` counts only at
-        the start of a session.
+        TRUNCATE changes `xmin` too, and could keep a late log from every checkpoint. So here `xmin` counts
+        only at the start of a session.
         """
         is_first_reading = self._read_at == float("-inf")
         return new.kind == "r" and (
@@ -522,14 +530,16 @@ class SchemaMonitor:
             is_created = attached_oids.isdisjoint(
                 item.oid for item in new.tables[name].list_path_to_root(relation.oid)
             )
-            has_first_file = relation.file_node == relation.oid
+            # Otherwise it may have had rows that the log lacks, or lost rows that the log has.
+            has_only_logged_rows = relation.file_node == relation.oid and (
+                is_created or (is_empty and is_unvacuumed)
+            )
             needs_read = relation.oid in known_oids or (self.has_stale_decoder and not is_created)
-            if needs_read or not (is_empty or (is_created and has_first_file)):
+            if needs_read or not has_only_logged_rows:
                 self.attachments.append(Attachment(name, relation.name, relation.oid, lsn))
                 is_logged = False
             else:
                 schema.empty_partitions.add(relation.oid)
-                is_logged &= has_first_file and (is_created or is_unvacuumed)
         if not is_logged:
             self.min_checkpoint_lsn, self.has_unlogged_changes = lsn, True
 
@@ -543,6 +553,12 @@ class SchemaMonitor:
                         name, f"partition {relation.name} was rewritten, and may have been unlogged meanwhile"
                     )
                 self.min_checkpoint_lsn = fetch_head_lsn(connection)
+
+
+def _may_have_reverted_change(old: CatalogTable, new: CatalogTable) -> bool:
+    """Return whether the table may have had another name, or a child before ANALYZE reset `has_subclass`."""
+    is_updated = old.root.xmin not in (0, new.root.xmin) and old.root.file_node == new.root.file_node
+    return old.name_xmins not in ((), new.name_xmins) or (new.root.kind == "r" and is_updated)
 
 
 def _find_kept_oids(old: CatalogTable, new: CatalogTable) -> set[int]:

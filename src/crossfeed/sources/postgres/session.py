@@ -250,9 +250,6 @@ class PostgresSession(SourceSession):
             kinds = {state.schema.catalog.tables[name].root.kind for name in new_names}
             if "p" in kinds and self._monitor.has_stale_decoder:  # Their earlier attachments are unknown.
                 self._monitor.decoder_restart_lsns.add(self._first_checkpoint_lsn)
-        self._are_tables_changing = (
-            self._deferred.has_removed_table or state.schema.columns.keys() != stored_columns.keys()
-        )
         self._table_logs = {table.name: self._create_table_log(table, stored_columns) for table in tables}
         decoders = {name: table_log.decoder for name, table_log in self._table_logs.items()}
         self._partition_log = PartitionLog(
@@ -363,7 +360,6 @@ class PostgresSession(SourceSession):
         self._current_xid = int(xids[-1])
         self._last_begin = messages.read_begin(-1) or self._last_begin
         indexed, schema = IndexedMessages.build(messages), self._monitor.schema
-        self._check_relations(indexed)
         self._check_altered_tables(indexed)
         changes, logged, transaction_indexes = {}, {}, np.cumsum(messages.kinds == BEGIN)
         row_xids = xids[transaction_indexes[indexed.change_indexes]]
@@ -398,17 +394,6 @@ class PostgresSession(SourceSession):
                 changes[name] = needed
         return changes, logged
 
-    def _check_relations(self, indexed: IndexedMessages) -> None:
-        catalog = self._monitor.schema.catalog
-        is_partitioned = any(table.root.kind == "p" for table in catalog.tables.values())
-        if not indexed.relations or not is_partitioned or self._are_tables_changing:
-            return
-        known_oids = {relation.oid for table in catalog.tables.values() for relation in table.relations}
-        for _, relation in indexed.relations:
-            if relation.oid not in known_oids:
-                with self._pool.acquire_reserved() as connection:
-                    self._monitor.check_unknown_relation(connection, relation)
-
     def _check_moved_rows(self, table_names: Iterable[str]) -> None:
         """End the log if `MovedRows` may follow a row that has changed without a row event."""
         for name in table_names:
@@ -436,7 +421,6 @@ class PostgresSession(SourceSession):
                 changes[name] = (
                     concatenate_changes([changes[name], completions]) if name in changes else completions
                 )
-        self._are_tables_changing = False
         if self._monitor.has_unlogged_changes:
             self._keeper.history = None  # No earlier snapshot can be compensated from the log.
         self._partition_log.update_empty_partitions(self._lsn)
