@@ -5,11 +5,13 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
+import msgspec
 import pyarrow as pa
 import pymongo
 import pytest
 
 from crossfeed.model.errors import LogGapError, TransientError
+from crossfeed.model.positions import Checkpoint
 from crossfeed.sources.mongodb import event_window, history
 from crossfeed.testbed.servers import MongoServer, ShardedMongoCluster
 from crossfeed.testbed.servers.mongo_cluster import MongosServer
@@ -163,6 +165,19 @@ def test_restart_of_a_shard_without_a_captured_change_is_a_gap_only_after_a_rest
             shard.kill()
             shard.start()
             catch_up_with_retries(replica)
+
+
+def test_resume_token_of_an_earlier_release_is_no_gap(client):
+    shipments = create_shipments(client, "upgraded")
+    with build_replica(get_url(shipments.database)) as replica:
+        replica.backfill()
+        token = msgspec.msgpack.decode(replica.checkpoint.resume_token)
+        del token["primary_ids_by_shard"], token["continuity_interval"]
+        replica.checkpoint = Checkpoint(replica.checkpoint.position, msgspec.msgpack.encode(token))
+        shipments.insert_one({"_id": 1})
+        replica.reopen()
+        replica.catch_up()
+        assert len(get_rows(replica)) == 1
 
 
 def test_restore_to_a_time_after_a_recent_heartbeat_is_a_gap(cluster, client, tmp_path, monkeypatch):
