@@ -14,6 +14,6 @@ visible, so on 14 a streamed transaction without changes now has a Begin message
 Rejected: a change to the publication clears the cache, but needs its ownership. A new session from the last checkpoint decodes
 the early write again.
 
-Cost, on 14 only: a new replication connection for each attachment. An empty attached partition is read, so it causes a repair
+Cost, on 14 only, and [now only as a fallback](postgres-14-attachments-restart-decoding.md): a new replication connection for each attachment. An empty attached partition is read, so it causes a repair
 during a backfill or with only column grants.
 Test: `test_partition_that_was_written_before_its_attachment_is_captured`, which needs `--server postgres=14.20` to fail without the fix.

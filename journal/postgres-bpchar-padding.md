@@ -14,3 +14,6 @@ and with writes during the outage. Their views then equalled the source.
 
 Cost: a join on such a column has a computed key, so it has no lookups, and its conditions are not sent to the server.
 Tests: `test_padding.py`, `test_pattern_sees_the_trailing_spaces_of_a_bpchar_without_a_length`.
+
+A later lead noted that PostgreSQL's `concat` and `array_to_string` keep the padding, and a view's do not. That stays: view SQL has
+DuckDB's functions, both releases documented the value without its padding, and only comparisons are promised to follow PostgreSQL.

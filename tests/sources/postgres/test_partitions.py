@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from crossfeed.model.errors import LogGapError, TransientError
+from crossfeed.model.errors import ConfigError, LogGapError, TransientError
 from crossfeed.sources.postgres import schema_changes
 from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 from tests.sources.replica import Replica
@@ -368,3 +368,64 @@ def test_partition_that_was_emptied_between_two_memberships_has_no_rows(parts):
         parts.execute("TRUNCATE spare")
         parts.execute(ATTACH_SPARE)
         parts.assert_replicated(replica)
+
+
+@pytest.mark.parametrize("is_used", [False, True])
+def test_column_that_only_a_partition_generates_is_refused_if_used(parts, is_used):
+    if parts.connection.info.server_version >= 160000:
+        pytest.skip("PostgreSQL 16 refuses such a partition")
+    table = parts.describe("parts").select_columns(["amount" if is_used else "body"])
+    with parts.replicate(table) as replica:
+        parts.execute("""
+            CREATE TABLE new (id int PRIMARY KEY, amount int GENERATED ALWAYS AS (id * 2) STORED, body text);
+            ALTER TABLE parts ATTACH PARTITION new FOR VALUES FROM (40) TO (50)""")
+        if is_used:
+            with pytest.raises(LogGapError, match=r"generated in public\.new"):
+                replica.catch_up()
+            with pytest.raises(ConfigError, match=r"generated in public\.new"):
+                replica.reopen()
+            parts.execute("ALTER TABLE parts DETACH PARTITION new")
+            parts.execute("ALTER TABLE new ALTER amount DROP EXPRESSION")
+            parts.execute("ALTER TABLE parts ATTACH PARTITION new FOR VALUES FROM (40) TO (50)")
+            replica.reopen()
+        for key in (41, 42):
+            parts.execute(f"INSERT INTO new VALUES ({key})")
+            parts.assert_replicated(replica)
+
+
+@pytest.mark.parametrize("statement", ["TRUNCATE new", "INSERT INTO new VALUES (40)"])
+def test_attachment_keeps_the_decoding_process(parts, monkeypatch, statement):
+    monkeypatch.setattr(schema_changes, "_ATTACH_INVALIDATION_VERSION", float("inf"))
+    sender_query = "SELECT active_pid FROM pg_replication_slots WHERE slot_name = %s"
+    with parts.replicate("parts") as replica:
+        sender_pid = parts.fetch_value(sender_query, [parts.object_name])
+        parts.execute(f"CREATE TABLE new (LIKE parts); {statement}")
+        parts.execute("ALTER TABLE parts ATTACH PARTITION new FOR VALUES FROM (40) TO (50)")
+        replica.catch_up()
+        parts.execute("INSERT INTO parts VALUES (41)")
+        parts.assert_replicated(replica)
+        assert parts.fetch_value(sender_query, [parts.object_name]) == sender_pid
+
+
+def test_open_writer_of_an_attached_partition_is_captured(parts, monkeypatch):
+    monkeypatch.setattr(schema_changes, "_ATTACH_INVALIDATION_VERSION", float("inf"))
+    parts.execute(f"ALTER DATABASE {parts.connection.info.dbname} SET logical_decoding_work_mem = '64kB'")
+    with parts.replicate("parts") as replica:
+        parts.execute("UPDATE spare SET amount = 1")
+        parts.execute(ATTACH_SPARE.replace("30", "9000"))
+        with parts.connect() as writer:
+            writer.execute("BEGIN; INSERT INTO parts SELECT generate_series(100, 5000)")
+            replica.catch_up()
+        parts.assert_replicated(replica)
+
+
+def test_role_that_cannot_create_a_publication_captures_an_attached_partition(parts, monkeypatch):
+    monkeypatch.setattr(schema_changes, "_ATTACH_INVALIDATION_VERSION", float("inf"))
+    role = f"{parts.connection.info.dbname}_reader"
+    parts.execute(f"CREATE ROLE {role} LOGIN REPLICATION; GRANT SELECT ON parts TO {role}")
+    with parts.replicate("parts") as replica:
+        replica.source = create_postgres_source(parts.url.replace("postgres@", f"{role}@"))
+        replica.reopen()
+        for statement in ["UPDATE spare SET amount = 1", ATTACH_SPARE, "UPDATE parts SET amount = 2"]:
+            parts.execute(statement)
+            parts.assert_replicated(replica)

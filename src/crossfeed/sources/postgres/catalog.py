@@ -93,6 +93,9 @@ WITH RECURSIVE roots AS (
             'has_subclass', relhassubclass, 'xmin', c.xmin::text::int8,
             'has_virtual_column', EXISTS (
                 SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped),
+            'generated_columns', ARRAY(
+                SELECT attname FROM pg_attribute
+                WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped ORDER BY attnum),
             'parent_oid', tree.parent::int8, 'bound', coalesce(pg_get_expr(relpartbound, 0), ''),
             'membership', (SELECT membership FROM memberships WHERE prrelid = c.oid),
             'partition_key', ARRAY(
@@ -212,6 +215,7 @@ class CatalogRelation(msgspec.Struct, frozen=True):
     has_subclass: bool = False
     has_virtual_column: bool = False
     xmin: int = 0
+    generated_columns: tuple[str, ...] = ()
 
     @property
     def is_publishable(self) -> bool:
@@ -310,6 +314,11 @@ class CatalogTable(msgspec.Struct, frozen=True):
     def can_identify_rows(self, relation: CatalogRelation) -> bool:
         """Return whether `relation` has the key or, in a keyless table, logs its old rows in full."""
         return bool(self.get_key_index_oids(relation)) if self.local_key else relation.replica_identity == "f"
+
+    def list_generating_leaves(self, column_name: str) -> list[CatalogRelation]:
+        """Return the leaves that generate a column which the root does not, as versions before 16 allow."""
+        is_plain = not self.columns[column_name].generated
+        return [leaf for leaf in self.leaves if is_plain and column_name in leaf.generated_columns]
 
     def list_path_to_root(self, oid: int) -> list[CatalogRelation]:
         """Return the relation `oid`, followed by its known ancestors."""

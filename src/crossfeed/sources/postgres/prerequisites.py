@@ -135,6 +135,13 @@ def _check_columns(connection: Connection, catalog: Catalog, table: TableSchema)
             raise ConfigError(
                 f"{prefix} has the column {column.name!r}, which cannot be read: {reason}", hint
             )
+        for leaf in catalog_table.list_generating_leaves(column.name):
+            raise ConfigError(
+                f"{prefix} has the column {column.name!r}, which is generated in {leaf.name}, and "
+                "generated columns are not in the log before PostgreSQL 18",
+                f"Detach {leaf.name}, run: ALTER TABLE {leaf.name} ALTER {quote_identifier(column.name)} "
+                "DROP EXPRESSION; and attach it again. Or remove the column from the views.",
+            )
         column_type = catalog.resolve_column_type(catalog_column)
         if column_type.sql_type != column.type:
             raise ConfigError(

@@ -111,6 +111,16 @@ def remove_unpublishable_tables(connection: Connection, tables: Sequence[TableSc
     remove_tables(connection, names)
 
 
+def invalidate_decoder_caches(connection: Connection) -> bool:
+    """Make each decoder look up again which tables are published. Return false if the role may not."""
+    name = f"crossfeed_{connection.context.pipeline_id}_invalidation"
+    try:
+        connection.fetch_results(f"CREATE PUBLICATION {name}; DROP PUBLICATION {name}")
+    except psycopg.Error:  # Also from an event trigger. A lost connection fails the next request.
+        return False
+    return True
+
+
 def drop_publication(connection: Connection) -> None:
     """Drop the publication, unless another role created it."""
     name = get_object_name(connection.context)

@@ -38,9 +38,10 @@ from crossfeed.sources.postgres.invalidations import InvalidationProbe
 from crossfeed.sources.postgres.object_names import ObjectNames, fetch_object_names, find_name_types
 from crossfeed.sources.postgres.partition_bounds import build_key_predicate
 from crossfeed.sources.postgres.pgoutput import Relation
+from crossfeed.sources.postgres.publication import invalidate_decoder_caches
 from crossfeed.sources.postgres.publication_filters import omits_needed_rows
 from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION, check_source_types, check_table
-from crossfeed.sources.postgres.transactions import Snapshot, emit_barrier, fetch_head_lsn
+from crossfeed.sources.postgres.transactions import Snapshot, emit_barrier, fetch_head_lsn, list_writers
 from crossfeed.sources.postgres.types import find_enum_type, iterate_members
 
 _IDLE_READING_INTERVAL_SECONDS, _MAX_READING_INTERVAL_SECONDS = 1.0, 5.0
@@ -183,8 +184,8 @@ class SchemaMonitor:
             if is_replaced and omits_needed_rows(connection, self._reading.catalog, table):
                 self.add_gap(table.name, "another process replaced its row filter")
                 del schema.columns[table.name]
-        self._accept_catalog(connection)
         self._detach_attempts: set[tuple[int, int, bool]] = set()
+        self._accept_catalog(connection)
 
     def capture_all_columns(self, connection: Connection, captured_tables: Sequence[TableSchema]) -> None:
         """Monitor all columns of `captured_tables`, which must be published, and forget the other tables."""
@@ -340,7 +341,7 @@ class SchemaMonitor:
 
     def _fetch_detach_attempts(self, connection: Connection) -> set[tuple[int, int, bool]]:
         """With `has_stale_decoder`, return the OID, `link_xmax` and whether that aborted, by partition."""
-        snapshot, tables = self._reading.snapshot, self.schema.catalog.tables.values()
+        snapshot, tables = self._reading.snapshot, self._reading.catalog.tables.values()
         trees = [table for table in tables if self.has_stale_decoder and table.root.kind == "p"]
         partitions = [item for table in trees for item in table.relations if item.link_xmax]
         xids = snapshot.widen_xids([item.link_xmax for item in partitions]).tolist()
@@ -509,17 +510,18 @@ class SchemaMonitor:
             ]
             self.min_checkpoint_lsn, self.has_unlogged_changes = fetch_head_lsn(connection), True
             return
-        states = [
-            connection.query(_NEW_PARTITION_QUERY, {"oid": relation.oid, "first_xid": self._first_xid})[0]
-            for relation in added
-        ]
+        states = self._fetch_partition_states(connection, added)
+        needs_restart = False
+        if self.has_stale_decoder and not all(is_created for is_created, *_ in states):
+            needs_restart = not self._try_refresh_decoder(connection, [item.oid for item in added])
+            states = self._fetch_partition_states(connection, added)  # The log may omit writes until now.
         lsn, is_logged = fetch_head_lsn(connection), not removed
         # The log may have changes to these from before they were last added.
         known_oids = self._removed_oids.union(item.oid for t in old.tables.values() for item in t.relations)
         attached_oids = {
             item.oid for item, (is_created, *_) in zip(added, states, strict=True) if not is_created
         }
-        if attached_oids and self.has_stale_decoder:
+        if needs_restart:
             lsn = emit_barrier(connection)  # The restart must precede the read, which waits for `lsn`.
             self.decoder_restart_lsns.add(lsn)
         for relation, (_, is_empty, is_unvacuumed) in zip(added, states, strict=True):
@@ -534,7 +536,7 @@ class SchemaMonitor:
             has_only_logged_rows = relation.file_node == relation.oid and (
                 is_created or (is_empty and is_unvacuumed)
             )
-            needs_read = relation.oid in known_oids or (self.has_stale_decoder and not is_created)
+            needs_read = relation.oid in known_oids or (needs_restart and not is_created)
             if needs_read or not has_only_logged_rows:
                 self.attachments.append(Attachment(name, relation.name, relation.oid, lsn))
                 is_logged = False
@@ -542,6 +544,23 @@ class SchemaMonitor:
                 schema.empty_partitions.add(relation.oid)
         if not is_logged:
             self.min_checkpoint_lsn, self.has_unlogged_changes = lsn, True
+
+    def _fetch_partition_states(
+        self, connection: Connection, relations: list[CatalogRelation]
+    ) -> list[tuple[bool, ...]]:
+        """Return whether each relation was created as a partition, is empty, and was never vacuumed."""
+        return [
+            connection.query(_NEW_PARTITION_QUERY, {"oid": relation.oid, "first_xid": self._first_xid})[0]
+            for relation in relations
+        ]
+
+    def _try_refresh_decoder(self, connection: Connection, oids: list[int]) -> bool:
+        """Return whether the log will have each change to the attached `oids` that is not yet visible."""
+        attempts = self._fetch_detach_attempts(connection)
+        if not invalidate_decoder_caches(connection) or list_writers(connection, oids):
+            return False
+        self._detach_attempts |= {attempt for attempt in attempts if attempt[0] in oids}
+        return True
 
     def _check_partition_files(
         self, connection: Connection, name: str, old: CatalogTable, new: CatalogTable
@@ -635,6 +654,8 @@ def _list_redefinitions(
             )
         elif new.resolve_column_type(column) != old.resolve_column_type(old_column):
             yield f"column {name!r} changed from {old_column.type_name} to {column.type_name}"
+        elif leaves := new_table.list_generating_leaves(name):
+            yield f"column {name!r} is generated in {leaves[0].name}"
         elif old_enum := find_enum_type(old_column.type_oid, old.types):
             new_enum = find_enum_type(column.type_oid, new.types)
             for oid, xmin in old_enum.enum_xmins.items():
