@@ -198,6 +198,15 @@ def test_source_whose_lookup_has_failed_is_held_between_attempts(build, monkeypa
     assert not build.controller.list_held_sources()
 
 
+def test_postponed_lookups_resume_when_another_capture_takes_over(build):
+    build.publish()
+    build.membership.lookup_failures["erp.orders"] = (time.monotonic(), "the connection was lost")
+    assert build.controller.try_postpone_lookups(build.record, attempted_at=time.monotonic() - 60)
+    build.captures[ERP] = replace(build.captures[ERP], writer=2)
+    build.report_history(ERP, (1, 0))
+    assert not build.controller.list_held_sources()
+
+
 def test_mirror_is_widened_only_if_its_log_is_within_the_history(build):
     build.publish()
     build.report_history(ERP, (1, 150))

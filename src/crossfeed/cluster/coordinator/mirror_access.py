@@ -39,11 +39,15 @@ class _Batch(NamedTuple):
 
 
 class _LookupOutage(NamedTuple):
-    """Lookups have failed since `started_at`, and are next tried at `retry_at`. Times are monotonic."""
+    """Lookups have failed since `started_at`, and are next tried at `retry_at`. Times are monotonic.
+
+    `writers` has each shard's `CaptureRecord.writer` at the last failure.
+    """
 
     started_at: float
     retry_at: float
     cause: str
+    writers: list[int]
 
 
 class MirrorController:
@@ -116,12 +120,12 @@ class MirrorController:
         delay = max(min(3 * (now - attempted_at), _MAX_LOOKUP_RETRY_DELAY), _MIN_LOOKUP_RETRY_DELAY)
         outage = self._lookup_outage
         started_at = outage.started_at if outage and attempted_at < outage.retry_at + _WINDOW_SECONDS else now
-        self._lookup_outage = _LookupOutage(started_at, now + delay, cause)
+        self._lookup_outage = _LookupOutage(started_at, now + delay, cause, self._list_writers())
         return self.are_lookups_postponed()
 
     def are_lookups_postponed(self) -> bool:
-        """After `max_log_delay` the view stops with the cause."""
-        if (outage := self._lookup_outage) is None:
+        """A capture's takeover ends the delay. After `max_log_delay` the view stops with the cause."""
+        if (outage := self._lookup_outage) is None or outage.writers != self._list_writers():
             return False
         return time.monotonic() < min(outage.retry_at, outage.started_at + self.model.config.max_log_delay)
 
@@ -265,6 +269,9 @@ class MirrorController:
 
     def _get_size(self, record: ViewRecord) -> MirrorSize:
         return record.mirror_sizes.get(self._mirror.name, MirrorSize())
+
+    def _list_writers(self) -> list[int]:
+        return [self._membership.captures[shard_id].record.writer for shard_id in self._shard_ids]
 
     def _get_source_lag(self) -> float:
         return time.time() - min(self._membership.captures[key].record.complete_at for key in self._shard_ids)
