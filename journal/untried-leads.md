@@ -9,6 +9,3 @@ From the independent testers and the developers. Each is a suspicion from readin
   Generated partition columns on 14 and 15. `concat` and `array_to_string` drop the padding of a `bpchar`.
   A constraint that is added after a lookup's snapshot, and dropped between that lookup's commit and its next statement.
 - **MongoDB.** On 8.2, a shard that is both added and removed during one outage.
-- **Cluster.** One `verify --repair --force` in 31 hung for 127 s after its repair was
-  published.
-- **Fault tests.** The cluster fault tests never reach their first fault with about 0.6 cores each.

@@ -6,4 +6,7 @@
 
 **Fix:** A pass has up to 16 requests at once, and sends no more after `close`.
 
+Before this fix, one `verify --repair --force` in 31 also hung for 127 s, on a heavily loaded machine with no proxy. Each copied segment is synced to disk, so a
+slow disk probably had the same effect. No stack was recorded. With the fix, 100 runs under writes took at most 9.2 s.
+
 **Test:** `test_segments_are_requested_concurrently_and_read_in_order`

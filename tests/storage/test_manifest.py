@@ -1,7 +1,9 @@
 """Manifests whose nodes are split into parts."""
 
+import threading
 from collections import Counter
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -74,3 +76,18 @@ def test_follower_of_one_range_reads_no_more_in_a_larger_cluster():
         read_added_layers(store, head, [ManifestRef()], split_partitions(range_count)[7])
         byte_counts.append(store.read_byte_count)
     assert byte_counts[1] < 1.2 * byte_counts[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node names only its parent")
+def test_standby_needs_fewer_round_trips_than_it_has_missed_versions(monkeypatch):
+    store, manifest, reader_threads = MemoryStore(), Manifest(ManifestRef(), (), ()), []
+    for index in range(32):
+        manifest = manifest.append_layers(store, f"manifest-{index}", [create_layer(1)])
+
+    def record_read(*arguments):
+        reader_threads.append(threading.current_thread())
+        return MemoryStore.get(store, *arguments)
+
+    monkeypatch.setattr(store, "get", record_read)
+    assert len(read_added_layers(store, manifest.head, [ManifestRef()])[1]) == 32
+    assert reader_threads.count(threading.current_thread()) < 32, "all reads were sequential"
