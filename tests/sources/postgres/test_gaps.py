@@ -292,3 +292,24 @@ def test_partition_that_was_attached_before_a_crash_is_read(tmp_path):
             replica.reopen()
             replica.catch_up()
             assert list(replica.rows["parts"]) == [(1,)]
+
+
+def test_former_primary_that_is_listed_first_is_not_followed(primary, tmp_path):
+    with create_standby(primary, tmp_path / "standby") as server, Database(server.url) as promoted:
+        url = primary.url.replace(
+            f":{primary.server.port}", f":{primary.server.port},127.0.0.1:{server.port}"
+        )
+        source = create_postgres_source(url)
+        with primary.replicate("orders", source=source) as replica:
+            primary.assert_replicated(replica)
+        promoted.execute("SELECT pg_promote()")
+        promoted.execute("INSERT INTO orders VALUES (101)")
+        with promoted.replicate("orders", source=source) as replica:
+            promoted.assert_replicated(replica)
+            stop_session(promoted, replica)
+            server.stop()
+            with pytest.raises(TransientError, match="former primary"):
+                replica.reopen()
+            replica.source = primary.source
+            with pytest.raises(LogGapError, match="has diverged"):
+                replica.reopen()

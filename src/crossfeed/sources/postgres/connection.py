@@ -6,13 +6,13 @@ import struct
 import threading
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, closing, contextmanager, suppress
 from typing import Any
 
 import psycopg
 from psycopg import generators, pq
 from psycopg.abc import Params, PQGen, Query
-from psycopg.conninfo import conninfo_to_dict
+from psycopg.conninfo import conninfo_attempts, conninfo_to_dict
 
 from crossfeed.model.errors import (
     ConfigError,
@@ -43,6 +43,10 @@ SELECT pg_catalog.set_config('search_path', pg_catalog.concat_ws(',', 'pg_catalo
 SELECT set_config(name, '0', false) FROM pg_settings
 WHERE name IN ('transaction_timeout', 'idle_session_timeout')
 """
+_TIMELINE_QUERY = """
+SELECT CASE WHEN pg_is_in_recovery() THEN '0' ELSE left(pg_walfile_name(pg_current_wal_lsn()), 8) END
+"""
+_OTHER_HOST_TIMEOUT_SECONDS = 2
 _RECEIVED_BYTE_COUNT = struct.Struct("128xQ")  # tcpi_bytes_received in Linux's struct tcp_info.
 _CONNECTION_LIMIT_PATTERN = (
     "too many (clients|connections)|connection slots are reserved|exceeds .?max_wal_senders"
@@ -200,6 +204,32 @@ def _open_connection(context: ShardContext, cancelled: threading.Event, **overri
     return connection
 
 
+def has_several_hosts(context: ShardContext) -> bool:
+    parameters = _parse_url(context)
+    return any("," in parameters.get(key, "") for key in ("host", "hostaddr"))
+
+
+def _find_latest_primary(context: ShardContext, cancelled: threading.Event) -> dict[str, str]:
+    """Return the libpq parameters that select the URL's reachable primary with the highest timeline.
+
+    libpq takes the first primary, which after a failover can be the former one.
+    """
+
+    def probe_host(**overrides: Any) -> tuple[int, dict[str, str]]:
+        with closing(_open_connection(context, cancelled, **overrides)) as connection:
+            info, [(timeline,)] = connection.info, connection.query(_TIMELINE_QUERY)
+            return int(timeline, 16), {"host": info.host, "hostaddr": info.hostaddr, "port": str(info.port)}
+
+    results = [probe_host()]
+    first_address = results[0][1]
+    for attempt in conninfo_attempts(_parse_url(context)):
+        address = {key: str(attempt.get(key, "")) for key in first_address}
+        if any(value not in ("", first_address[key]) for key, value in address.items()):
+            with suppress(CrossfeedError, psycopg.Error):
+                results.append(probe_host(connect_timeout=_OTHER_HOST_TIMEOUT_SECONDS, **address))
+    return max(results, key=lambda result: result[0])[1]
+
+
 def _parse_url(context: ShardContext) -> dict[str, Any]:
     """Return the URL's libpq parameters. libpq's own messages can quote parts of the password."""
     error = ConfigError(
@@ -252,6 +282,7 @@ class ConnectionPool:
         self.cancelled = threading.Event()
         self._idle: list[Connection] = []
         self._server_start_time: object = None
+        self._address: dict[str, str] = {}
         self._lock = threading.Lock()
         self._reserved: list[Connection] = []
         self._reserved_lock = threading.Lock()
@@ -293,7 +324,9 @@ class ConnectionPool:
     def _connect_once(self, **overrides: Any) -> Connection:
         if self.cancelled.is_set():
             raise TransientError(f"{self.context.label}: the session is closed")
-        connection = _open_connection(self.context, self.cancelled, **overrides)
+        if not self._address and has_several_hosts(self.context):
+            self._address = _find_latest_primary(self.context, self.cancelled)
+        connection = _open_connection(self.context, self.cancelled, **self._address, **overrides)
         try:
             connection.query(_SESSION_SETTINGS)
             self._check_server(connection)

@@ -27,7 +27,12 @@ from crossfeed.sources.postgres import backfill, slot
 from crossfeed.sources.postgres.blocked_tables import BlockedTables
 from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.checksums import PostgresChecksums
-from crossfeed.sources.postgres.connection import Connection, ConnectionPool, translate_errors
+from crossfeed.sources.postgres.connection import (
+    Connection,
+    ConnectionPool,
+    has_several_hosts,
+    translate_errors,
+)
 from crossfeed.sources.postgres.decoding import RowDecoder
 from crossfeed.sources.postgres.deferred_tables import DeferredTables
 from crossfeed.sources.postgres.held_snapshots import HistoryLimits, SnapshotKeeper
@@ -287,6 +292,8 @@ class PostgresSession(SourceSession):
         self._marker = token.marker
         replication = self._resources.enter_context(closing(connect_replication(self._pool)))
         self._log_identity, end_lsn = slot.identify_log(replication)
+        if has_several_hosts(self._context):
+            slot.check_former_primary(self._context.label, token.log_identity, self._log_identity)
         slot.check_log_identity(
             self._context.label, token.log_identity, self._lsn, self._log_identity, end_lsn
         )

@@ -9,7 +9,7 @@ import time
 
 import msgspec
 
-from crossfeed.model.errors import LogGapError
+from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.sources.postgres.connection import (
     LONG_TIMEOUT_SECONDS,
     RESPONSE_TIMEOUT_SECONDS,
@@ -45,6 +45,16 @@ def identify_log(replication: Connection) -> tuple[LogIdentity, int]:
         entries = (line.split() for line in history.splitlines() if line[:1].isdigit())
         timeline_ends = {int(entry[0]): parse_lsn(entry[1]) for entry in entries}
     return LogIdentity(system_identifier, int(timeline), timeline_ends), parse_lsn(end_lsn)
+
+
+def check_former_primary(label: str, stored: LogIdentity, current: LogIdentity) -> None:
+    """Raise `TransientError` if the `stored` log's server was promoted from the `current` timeline."""
+    if current.system_identifier == stored.system_identifier and current.timeline in stored.timeline_ends:
+        raise TransientError(
+            f"{label}: the URL leads to a former primary on timeline {current.timeline}, and the checkpoint "
+            f"is on timeline {stored.timeline}",
+            "Start the current primary. To repair the views from the former one, list only that in the URL.",
+        )
 
 
 def check_log_identity(label: str, stored: LogIdentity, lsn: int, current: LogIdentity, end_lsn: int) -> None:
