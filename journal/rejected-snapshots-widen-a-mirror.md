@@ -12,6 +12,11 @@ rejected extends nothing, since the log would otherwise never reach the start.
 
 That did not cover a migration of six consecutive constraints with a current log. So capture's reply now says that DDL failed the lookup, and such an attempt never counts as outrun.
 
+**Regression:** With both changes nothing bounded the wait. A tester ran `VACUUM FULL` every 10 s beside a log that was 12 s late, and no order reached the view in 110 s.
+The mirror is now widened once DDL has failed the lookups on new snapshots for 30 s, with no success in between. The lag then peaks at 89 s, the repair included,
+which is still above the promised 72 s. A shorter wait would repair after ordinary migrations again.
+
 **Cost:** Lookups can wait for the log's whole delay, even if an earlier snapshot followed the DDL.
 
-**Tests:** `test_one_rejection_covers_all_snapshots_that_may_precede_the_ddl`, `test_history_that_ddl_has_advanced_is_not_outrun`
+**Tests:** `test_one_rejection_covers_all_snapshots_that_may_precede_the_ddl`, `test_history_that_ddl_has_advanced_is_not_outrun`,
+`test_mirror_is_widened_if_ddl_keeps_invalidating_new_snapshots`

@@ -2,6 +2,8 @@
 
 import asyncio
 import time
+from contextlib import suppress
+from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
@@ -258,3 +260,33 @@ def test_history_that_ddl_has_advanced_is_not_outrun(build, error_type, is_outru
     build.report_history(ERP, (1, 150))
     assert bool(build.controller.list_outrun_mirrors(build.record, attempted_at)) == is_outrun
     assert build.controller.list_outrun_mirrors(build.record, time.monotonic())
+
+
+@pytest.mark.parametrize(
+    ("lookups", "is_starved"),
+    [
+        pytest.param([(0, 1, True), (31, 1, True)], True, id="recurring DDL"),
+        pytest.param([(0, 1, True), (20, 1, True)], False, id="short migration"),
+        pytest.param([(0, 1, True), (31, 2, True)], False, id="retry before the log reaches the history"),
+        pytest.param([(0, 1, True), (9, 1, False), (31, 1, True)], False, id="success in between"),
+    ],
+)
+def test_mirror_is_widened_if_ddl_keeps_invalidating_new_snapshots(build, monkeypatch, lookups, is_starved):
+    """Each of `lookups` is at offset 1, and has its time, the history's start and whether it fails."""
+
+    async def answer_lookup(message, reply_type):
+        if is_altered:
+            raise TableAlteredError("the cause")
+
+    monkeypatch.setattr(
+        "crossfeed.cluster.coordinator.membership.time", SimpleNamespace(monotonic=lambda: now)
+    )
+    [table] = build.definition.get_tables_by_shard()[ERP]
+    for lookup in lookups:
+        now, start_offset, is_altered = lookup
+        build.report_history(ERP, (1, start_offset))
+        build.membership.capture_connections[ERP] = SimpleNamespace(request=answer_lookup)
+        with suppress(TableAlteredError):
+            asyncio.run(build.membership.relay_lookup(LookUpRows(ERP, table, Position(1, 1), b"")))
+    assert len(build.controller.list_starved_mirrors(build.record, now)) == is_starved
+    assert not build.controller.list_starved_mirrors(build.record, now + 1)

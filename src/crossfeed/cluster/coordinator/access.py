@@ -26,6 +26,7 @@ from crossfeed.cluster.catalog import find_reconfigured_mirrors
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.mirror_access import (
     DECISION_INTERVAL,
+    OUTRUN_HISTORY_CAUSE,
     SLICE_ROW_COUNT_PER_RANGE,
     MirrorController,
 )
@@ -166,9 +167,17 @@ class AccessController:
             and self._membership.alteration_times.get(mirror.table.label, 0.0) <= attempted_at
         ]
 
-    def widen_for_repair(self, record: ViewRecord, mirrors: Sequence[Mirror]) -> ViewRecord:
+    def list_starved_mirrors(self, failed: ViewRecord, attempted_at: float) -> list[Mirror]:
+        """Return the mirrors for which recurring DDL has left no snapshot, also since `attempted_at`."""
+        mirrors = filter(failed.needs_lookups, self._definition.plan.mirrors)
+        times = self._membership.starvation_times
+        return [mirror for mirror in mirrors if times.get(mirror.table.label, -1.0) >= attempted_at]
+
+    def widen_for_repair(
+        self, record: ViewRecord, mirrors: Sequence[Mirror], cause: str = OUTRUN_HISTORY_CAUSE
+    ) -> ViewRecord:
         for mirror in mirrors:
-            record = self._controllers[mirror.name].widen_for_repair(record)
+            record = self._controllers[mirror.name].widen_for_repair(record, cause)
         return record
 
     def plan_steps(

@@ -17,7 +17,7 @@ from crossfeed.cluster.coordinator.attempts import PlannedVersion, VersionChain
 from crossfeed.cluster.coordinator.gaps import Gap
 from crossfeed.cluster.coordinator.lost_objects import LostObjectDetector
 from crossfeed.cluster.coordinator.membership import Membership
-from crossfeed.cluster.coordinator.mirror_access import OUTRUN_HISTORY_CAUSE
+from crossfeed.cluster.coordinator.mirror_access import OUTRUN_HISTORY_CAUSE, RECURRING_DDL_CAUSE
 from crossfeed.cluster.coordinator.pacing import VersionPacer, VersionQueue
 from crossfeed.cluster.coordinator.placement import get_single_range_limit
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
@@ -46,6 +46,7 @@ from crossfeed.model.errors import (
     TransientError,
     UnreadableObjectError,
 )
+from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import LogOffset
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
@@ -307,6 +308,10 @@ class ViewMaintainer:
 
     async def _handle_lookup_failure(self, failed: ViewRecord, attempted_at: float) -> None:
         """Get around any lookup for which the version `failed` may have failed."""
+        starved_mirrors = self._access.list_starved_mirrors(failed, attempted_at)
+        if starved_mirrors and self._latest.cursors and attempted_at >= self._state.repair_due_at:
+            await self._widen_mirrors(starved_mirrors, RECURRING_DDL_CAUSE, attempted_at)
+            return
         if self._access.has_history(failed):
             failure_times = [failed_at for failed_at, _ in self._membership.lookup_failures.values()]
             has_failed = failed.partial_mirrors and max(failure_times, default=0.0) >= attempted_at
@@ -321,12 +326,15 @@ class ViewMaintainer:
         mirrors = self._access.list_outrun_mirrors(failed, attempted_at) if self._latest.cursors else []
         self._set_state(self._state.record_missing_history(is_outrun=bool(mirrors)))
         if self._state.is_widening_due(attempted_at):
-            self._set_state(self._state.postpone_next_repair(attempted_at))
-            shard_ids = [shard_id for mirror in mirrors for shard_id in list_shards(mirror)]
-            widened = self._access.widen_for_repair(self._latest, mirrors)
-            await self._request_repairs(dict.fromkeys(shard_ids, Gap(OUTRUN_HISTORY_CAUSE)), widened)
+            await self._widen_mirrors(mirrors, OUTRUN_HISTORY_CAUSE, attempted_at)
         else:
             await asyncio.sleep(max(_MISSING_HISTORY_RETRY_DELAY, time.monotonic() - attempted_at))
+
+    async def _widen_mirrors(self, mirrors: Sequence[Mirror], cause: str, attempted_at: float) -> None:
+        self._set_state(self._state.postpone_next_repair(attempted_at))
+        shard_ids = [shard_id for mirror in mirrors for shard_id in list_shards(mirror)]
+        widened = self._access.widen_for_repair(self._latest, mirrors, cause)
+        await self._request_repairs(dict.fromkeys(shard_ids, Gap(cause)), widened)
 
     async def _prepare_scheduler(self) -> Scheduler | None:
         """Request the repairs that the logs need. Return None unless all of them can be read."""

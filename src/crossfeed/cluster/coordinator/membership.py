@@ -39,6 +39,7 @@ _CAPTURE_ABSENCE_TIMEOUT = 10.0
 _QUARANTINE_DURATION = 20.0
 _COMPACTOR_DEMOTION_DURATION = 300.0
 _FIRST_CONNECTION_TIMEOUT = 10.0
+_LOOKUP_STARVATION_TIMEOUT = 30.0
 _RESTART_TIMEOUT = 300.0
 _logger = logging.getLogger(__name__)
 
@@ -82,6 +83,7 @@ class Membership:
         looked_up_tables: The tables in which a worker has asked for a lookup.
         lookup_failures: By table label, the monotonic time and the cause of its last failed lookup of keys.
         alteration_times: By table label, the monotonic time at which DDL last failed a lookup.
+        starvation_times: The same, but only once DDL has invalidated every new snapshot for a long time.
         serving_changed: Set when `query_nodes` or `view_reports` has a new entry.
     """
 
@@ -99,6 +101,8 @@ class Membership:
         self.looked_up_tables: set[TableSchema] = set()
         self.lookup_failures: dict[str, tuple[float, str]] = {}
         self.alteration_times: dict[str, float] = {}
+        self.starvation_times: dict[str, float] = {}
+        self._altered_since: dict[tuple[ShardId, str], float] = {}
         self.replica_loads: set[tuple[Worker, ReplicaId]] = set()
         self._unreadable_objects: dict[Connection, tuple[str, ...]] = {}
         self._standby_count = standby_count
@@ -297,13 +301,24 @@ class Membership:
         """Capture accepts no connections, since it may run in the source's network."""
         self.looked_up_tables.add(request.table)
         try:
-            return await self.capture_connections[request.shard_id].request(request, RowsFound)
+            reply = await self.capture_connections[request.shard_id].request(request, RowsFound)
         except TransientError as error:
             if isinstance(error, TableAlteredError):
-                self.alteration_times[request.table.label] = time.monotonic()
+                self._record_alteration(request)
             if request.page_token is None:
                 self.lookup_failures[request.table.label] = (time.monotonic(), error.message)
             raise
+        self._altered_since.pop((request.shard_id, request.table.label), None)
+        return reply
+
+    def _record_alteration(self, request: LookUpRows) -> None:
+        label, history_start = request.table.label, self.captures[request.shard_id].history_start
+        self.alteration_times[label] = now = time.monotonic()
+        # A position before `history_start` only retries a snapshot that earlier DDL has invalidated.
+        if history_start and history_start <= request.position.log_offset:
+            altered_since = self._altered_since.setdefault((request.shard_id, label), now)
+            if now - altered_since > _LOOKUP_STARVATION_TIMEOUT:
+                self.starvation_times[label] = now
 
     async def relay_head_request(self, request: ReadHead) -> HeadRead:
         if request.shard_id not in self.capture_connections:

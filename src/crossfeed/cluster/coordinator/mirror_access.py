@@ -24,6 +24,7 @@ from crossfeed.storage.records import (
 
 _WINDOW_SECONDS = 30.0
 DECISION_INTERVAL = 1.0
+RECURRING_DDL_CAUSE = "DDL kept invalidating the snapshots that lookups need"
 OUTRUN_HISTORY_CAUSE = "a version took longer than the source keeps the history for its lookups"
 SLICE_ROW_COUNT_PER_RANGE = 100_000
 _PAGE_BACKOFF_DELAYS = (2.0, 600.0)
@@ -134,12 +135,12 @@ class MirrorController:
         reports = (self._membership.captures[shard_id] for shard_id in self._shard_ids)
         return not self.has_history(failed) and all(map(_has_reached_history, reports))
 
-    def widen_for_repair(self, record: ViewRecord) -> ViewRecord:
+    def widen_for_repair(self, record: ViewRecord, cause: str) -> ViewRecord:
         """Return `record` on the widest path that its log allows. A repair must fetch the missing rows."""
         path: AccessPath = "prefilter" if self._mirror.table.predicate else "mirror"
         peak_row_count = record.partial_mirrors[self._mirror.name].peak_row_count
         state = PartialMirror(path, self.model.estimate.needs_lookups(path), peak_row_count)
-        reasons = record.path_reasons | {self._mirror.name: OUTRUN_HISTORY_CAUSE}
+        reasons = record.path_reasons | {self._mirror.name: cause}
         return self._store_state(replace(record, path_reasons=reasons), state)
 
     def choose_evicted_slice(self, record: ViewRecord) -> Slice | None:
