@@ -9,10 +9,10 @@
 **Fix:** Each part of HAVING without an aggregate, a subquery or a volatile call is also emitted in WHERE, unless there
 are grouping sets.
 
-In DuckDB's dialect, query nodes aggregated every group first. Their scans now also apply the parts of HAVING that read only
-grouped columns of the view, after those of WHERE (tests/serving/test_having_on_keys.py).
+In DuckDB's dialect, query nodes aggregated every group first. Their scans now also apply the parts of HAVING that only [compare
+grouped columns of the view with literals](having-pushdown-regressions.md), after those of WHERE (tests/serving/test_having_on_keys.py).
 
-**Cost and limits:** That needs a SELECT of one view whose whole WHERE is in the scan. With a join or a computed key, the error remains (expected
+**Cost and limits:** That needs a SELECT of one view whose whole WHERE is in the scan. With a join, a computed key or another condition, the error remains (expected
 failure in tests/serving/test_open_query_bugs.py). A related note in duckdb-faults.md, on aggregates that differ by a computed
 -0.0, was tried too: the gateway gave either the exact answer or plain DuckDB's.
 

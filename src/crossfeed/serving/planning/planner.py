@@ -282,7 +282,7 @@ class QueryPlanner:
                 )
             return
         for source in sources:
-            source.conditions += list_key_conditions(select, source)
+            source.conditions += list_key_conditions(select, source, self._view_columns[source.view_name])
         # A source with conditions is likely to be small, and its keys then reduce the others.
         sources.sort(key=lambda source: not source.conditions)
         own_conditions = [(source.view_name, list(source.conditions)) for source in sources]
