@@ -1,10 +1,12 @@
 """Every clause and kind of node has PostgreSQL's meaning, with and without query nodes."""
 
 from pathlib import Path
+from unittest.mock import Mock
 
 import psycopg
 import pytest
 
+from crossfeed.model.exact import numerics
 from crossfeed.model.schema import Column
 from crossfeed.model.types import SourceType
 from tests.serving.dialect.random_structures import StructureGenerator
@@ -244,6 +246,9 @@ def test_variance_of_huge_fixed_scale_values_is_exact(reference, any_gateway):
         sql.format(f"(SELECT id, {value} AS n FROM typed) s")
         for value in (
             "(id * 0 + 1e19)::numeric(20)",
+            "((id % 3 - 1) * 999999.999999999999)::numeric(18,12)",
+            "((id % 5 - 2) * 0.499999999999999999)::numeric(18,18)",
+            f"((id % 3 - 1) * {'9' * 28})::numeric(28)",
             "((id % 3 - 1) * 1e25 + id / 7.0)::numeric(38,9)",
             "(nullif(id % 4, 3) * 0.01 + 999999999999.99)::numeric(18,2)",
             "CASE WHEN id > 3 THEN (id * 1e18)::numeric(25,4) ELSE (id * -1e19)::numeric(25,1) END",
@@ -255,6 +260,13 @@ def test_variance_of_huge_fixed_scale_values_is_exact(reference, any_gateway):
         )
     ]
     check_equal_answers(reference, any_gateway, queries)
+
+
+def test_variance_multiplies_no_text_numerics_for_each_row(connection, monkeypatch):
+    monkeypatch.setattr(numerics, "multiply_numerics", multiply := Mock(wraps=numerics.multiply_numerics))
+    sql = "SELECT var_pop((order_id % 2 * 2 + 110)::numeric(18,12)), count(*) FROM freight"
+    assert connection.execute(sql).fetchone() == (1, 1000)
+    assert 0 < sum(len(call.args[0]) for call in multiply.call_args_list) < 100
 
 
 def test_variance_of_huge_integers_is_exact(reference, any_gateway):

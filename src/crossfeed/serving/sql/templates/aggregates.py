@@ -1,6 +1,8 @@
 """Templates for aggregates. Averages and variances of exact types are computed from exact sums."""
 
 import functools
+import itertools
+import math
 from dataclasses import replace
 from decimal import Decimal
 
@@ -199,17 +201,23 @@ def _sum_squares(call: Call, value: Expression) -> Expression | None:
     """Three squares of an int8 can overflow 128 bits, so it is split into two digits of `_INT8_BASE`."""
     if value.type is not INT8:
         return _sum_numeric_squares(call, convert_to_numeric(value))
-    high, low = f"({value.sql} // {_INT8_BASE})", f"({value.sql} % {_INT8_BASE})"
-    factors = {f"{high} * {high}": _INT8_BASE**2, f"{high} * {low}": 2 * _INT8_BASE, f"{low} * {low}": 1}
-    terms = [
-        f"numeric_multiply(CAST({get_clauses(call).build_call('sum', sql)} AS VARCHAR), '{factor}')"
-        for sql, factor in factors.items()
-    ]
-    return Expression(functools.reduce("numeric_add({}, {})".format, terms), NUMERIC)
+    return Expression(_sum_integer_squares(call, value.sql, _INT8_BASE, 2), NUMERIC)
+
+
+def _sum_integer_squares(call: Call, integer_sql: str, base: int, digit_count: int) -> str:
+    """Sum each product of two digits of `base` separately, and combine the sums as text numerics."""
+    quotients = [integer_sql, *(f"({integer_sql} // {base**index})" for index in range(1, digit_count))]
+    digits = [*(f"({sql} % {base})" for sql in quotients[:-1]), quotients[-1]]
+    terms = []
+    for high, low in itertools.combinations_with_replacement(reversed(range(digit_count)), 2):
+        total = get_clauses(call).build_call("sum", f"{digits[high]} * {digits[low]}")
+        factor = base ** (high + low) * (1 if high == low else 2)
+        terms.append(f"numeric_multiply(CAST({total} AS VARCHAR), '{factor}')")
+    return functools.reduce("numeric_add({}, {})".format, terms)
 
 
 def _sum_numeric_squares(call: Call, value: Expression) -> Expression | None:
-    """The squares that could overflow a sum of DECIMALs are added apart, as integers of any size."""
+    """The squares that could overflow a sum of DECIMALs are added apart, as unscaled integers."""
     square = translate_product(call, value, value)
     if not (square.precision and value.precision) or value.precision <= _MAX_SQUARED_PRECISION:
         return _translate_exact_sum(call, square)
@@ -219,12 +227,13 @@ def _sum_numeric_squares(call: Call, value: Expression) -> Expression | None:
     )
     if not (small_sum := _translate_exact_sum(call, translate_product(call, small, small))):
         return None
-    digits = f"numeric_input(replace(CAST({value.sql} AS VARCHAR), '.', ''))"
-    large_sum = get_clauses(call).build_call(
-        "sum", f"CASE WHEN {is_large} THEN CAST(numeric_multiply({digits}, {digits}) AS BIGNUM) END"
+    digits = f"replace(CAST(CASE WHEN {is_large} THEN {value.sql} END AS VARCHAR), '.', '')"
+    integer_type, width = ("BIGINT", 9) if value.precision <= 18 else ("HUGEINT", _MAX_SQUARED_PRECISION)
+    large_sum = _sum_integer_squares(
+        call, f"CAST({digits} AS {integer_type})", 10**width, math.ceil(value.precision / width)
     )
     unit = Decimal(10) ** -square.scale
-    scaled_sum = f"numeric_multiply(coalesce(CAST({large_sum} AS VARCHAR), '0'), '{unit:f}')"
+    scaled_sum = f"numeric_multiply(coalesce({large_sum}, '0'), '{unit:f}')"
     sql = f"numeric_add({format_text(small_sum)}, numeric_trunc({scaled_sum}, {small_sum.display_scale_sql}))"
     return Expression(sql, NUMERIC)
 
