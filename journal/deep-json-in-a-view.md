@@ -9,6 +9,9 @@
 replaced by a macro, so the planner wraps the JSON operands of each operator that has a `VARIANT` operand or result. Refusing the type would have stopped valid views.
 
 **Cost:** A call of Python for each vector of `json_contains`, not measured. A document that is deeper than 1,000 levels but fitted the stack is an error now.
-The plan of a view that converts JSON to `VARIANT` changes. A view that writes `system.main.json_contains` has no guard.
+The plan of a view that converts JSON to `VARIANT` changes.
+
+**Qualified calls:** `system.json_contains` and `system.main.json_contains` resolved to DuckDB's function instead of the macro. The planner now removes
+that function's qualifier, which changes the plan of a view that has one.
 
 **Test:** tests/engine/test_deep_json.py
