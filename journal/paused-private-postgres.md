@@ -10,7 +10,8 @@
 connects and when it stops the server. A running process ignores that signal. SIGKILL was rejected, since it ends every other statement too.
 
 **Cost and limits:** One system call for each borrowed connection. Internal statements, such as those that apply settings or read
-the catalog, have no cancellation and still blocked. So every backend in use now gets SIGCONT at least twice a second. A process that stops in the
-milliseconds in which a connection is opened still blocks that query.
+the catalog, have no cancellation and still blocked. So every backend in use now gets SIGCONT at least twice a second. A backend's id is unknown
+while its connection is being opened, so after a second of that the postmaster and all its children get the signal. The children are read from
+`/proc/PID/task/PID/children`. On a kernel without that file, only the postmaster is resumed.
 
 **Test:** tests/serving/test_paused_postgres.py

@@ -1,5 +1,6 @@
 """A paused process of a private PostgreSQL does not block the statement that needs it."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -85,3 +86,34 @@ def test_timeout_applies_to_a_backend_that_pauses_in_an_internal_statement(
     with monkeypatch.context() as patch, suppress(psycopg.errors.QueryCanceled):
         patch.setattr(Connection, "apply_settings", pause_and_apply_settings)
         assert executor.submit(connection.execute, "SELECT 1").result(timeout=30).fetchone() == (1,)
+
+
+@pytest.mark.parametrize("process_name", ["postmaster", "backend"])
+def test_process_that_pauses_while_a_connection_opens_is_resumed(
+    server, executor, pause_process, monkeypatch, process_name
+):
+    def pause_and_connect(*arguments, **options):
+        monkeypatch.undo()
+        if process_name == "postmaster":
+            pause_process(postmaster.pid)
+            is_paused.set()
+        return psycopg.connect(*arguments, **options)
+
+    def resume_backends():
+        server.resume_backends()
+        return future.done()
+
+    server.connect("reader").close()
+    postmaster, is_paused = psutil.Process(server._process.pid), threading.Event()
+    with server.connect_as_owner() as owner:
+        owner.run_script("BEGIN; LOCK pg_db_role_setting")  # A new backend reads it before it is ready.
+        monkeypatch.setattr(psycopg, "connect", pause_and_connect)
+        future = executor.submit(server.connect, "reader")
+        if process_name == "backend":
+            rows = wait_until(lambda: owner.fetch_rows("SELECT pid FROM pg_locks WHERE NOT granted"))
+            pause_process(int(rows[0][0]))
+        else:
+            wait_until(is_paused.is_set)
+    wait_until(resume_backends, timeout=30)
+    with future.result() as connection:
+        assert connection.execute("SELECT 1").fetchone() == (1,)

@@ -40,6 +40,7 @@ _MAX_IDLE_CONNECTION_COUNT = 16
 _POLL_INTERVAL_SECONDS = 0.005
 _FILE_CHECK_INTERVAL_SECONDS, _FILE_CHECK_SECONDS = 1.0, 0.02
 _PAGE_CHECK_INTERVAL_SECONDS = 5.0
+_SLOW_CONNECT_SECONDS = 1.0
 _SETTINGS = {
     "listen_addresses": "",
     "unix_socket_directories": WORKING_DIRECTORY,
@@ -90,6 +91,7 @@ class PostgresServer:
         self._role_names: set[str] = set()
         self._idle_connections: deque[Connection] = deque()
         self._busy_connections: set[Connection] = set()
+        self._connect_times: dict[int, float] = {}  # When each thread in `_open_connection` entered it.
 
     @property
     def version(self) -> str:
@@ -107,6 +109,9 @@ class PostgresServer:
         """Call periodically, since the gateway's own statements have no cancellation. It never blocks."""
         for connection in self._busy_connections.copy():
             connection.resume_backend()
+        process, started_at = self._process, min(self._connect_times.copy().values(), default=None)
+        if process and started_at and time.monotonic() - started_at > _SLOW_CONNECT_SECONDS:
+            _resume_process_tree(process)  # A backend reports its id only once it is ready.
 
     def restart_if_ended(self) -> None:
         """Keep `find_problem` current while no query uses the server."""
@@ -274,6 +279,7 @@ class PostgresServer:
     def _open_connection(self, user_name: str, options: str = "") -> psycopg.Connection:
         if process := self._process:  # Nothing could interrupt the wait for a paused server.
             process.send_signal(signal.SIGCONT)
+        self._connect_times[threading.get_ident()] = time.monotonic()
         try:
             return psycopg.connect(self._build_connection_string(user_name, options), autocommit=True)
         except psycopg.OperationalError as error:  # It has no SQLSTATE.
@@ -281,6 +287,8 @@ class PostgresServer:
                 message = "too many statements are running in the gateway's PostgreSQL"
                 raise SqlError(SqlState.TOO_MANY_CONNECTIONS, message, "close half-read cursors") from None
             raise DataDirectoryError(str(error)) from None
+        finally:
+            del self._connect_times[threading.get_ident()]
 
     def _start_process(self) -> None:
         programs = locate_programs(self.program_directory)
@@ -328,6 +336,14 @@ class PostgresServer:
                 raise ConfigError(f"{programs / 'postgres'} did not start: {output[-500:]}")
             time.sleep(_POLL_INTERVAL_SECONDS)
         threading.Thread(target=self._check_pages, args=[self._process, programs], daemon=True).start()
+
+
+def _resume_process_tree(process: subprocess.Popen[bytes]) -> None:
+    """`psutil.Process.children` reads a file of every process, which would block the caller's event loop."""
+    process.send_signal(signal.SIGCONT)
+    with suppress(OSError):  # The next call continues if a process has just ended.
+        for child_id in Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split():
+            os.kill(int(child_id), signal.SIGCONT)
 
 
 @contextmanager
