@@ -13,4 +13,4 @@ A fixed count was rejected: a large view on a fast store would be loaded for lon
 **Cost and limits:** The figures are estimates, for 10 ms a request and a million rows a second. The wait no longer grows with the age of the error, but
 queries of other views still wait for it, which for a large view is as long as its load.
 
-**Test:** `test_small_view_that_is_many_commits_behind_is_loaded_again`
+**Test:** `test_small_view_that_is_many_commits_behind_is_loaded_again`. `test_slow_update_of_a_view_fails_no_query_of_another` is expected to fail.

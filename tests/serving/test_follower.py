@@ -5,6 +5,7 @@ import threading
 from unittest.mock import Mock
 
 import msgspec
+import psycopg
 import pyarrow as pa
 import pytest
 
@@ -421,6 +422,42 @@ def test_removed_build_is_withheld_while_its_update_is_blocked(gateway, storage,
         published = {name: state.is_published for name, state in confirm_snapshot(views).items()}
         assert published == ({"a": False, "b": True} if is_added_again else {"b": True})
         assert confirm_earlier(views)["a"].is_published
+
+    follow(gateway, storage, False, scenario)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.CannotConnectNow, reason="a transaction confirms every view's version"
+)
+def test_slow_update_of_a_view_fails_no_query_of_another(gateway, storage, monkeypatch):
+    writer, other = Writer(storage, "a", 1), Writer(storage, "b", 2)
+    paused, resumed, get_object = threading.Event(), threading.Event(), storage.objects.get
+
+    def get_after_resumption(*arguments):
+        paused.set()
+        resumed.wait()
+        return get_object(*arguments)
+
+    async def scenario(follower, wait_for_state):
+        for name, item in (("a", writer), ("b", other)):
+            item.commit_values("[1]")
+            await wait_for_state(name, lambda status: status.version == 1)
+        loop = asyncio.get_running_loop()
+
+        async def confirm_version():
+            confirmation = follower.wait_for_committed_versions(storage.metadata)
+            return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(confirmation, loop))
+
+        gateway.confirm_version = confirm_version
+        assert await asyncio.to_thread(fetch_rows, gateway, "b") == [([1],)]
+        monkeypatch.setattr("crossfeed.serving.store.follower._CONFIRMATION_TIMEOUT", 0.1)
+        monkeypatch.setattr(storage.objects, "get", get_after_resumption)
+        writer.commit_values("[2]")
+        try:
+            await asyncio.to_thread(wait_until, paused.is_set)
+            assert await asyncio.to_thread(fetch_rows, gateway, "b") == [([1],)]
+        finally:
+            resumed.set()
 
     follow(gateway, storage, False, scenario)
 
