@@ -16,6 +16,10 @@ Rejected: `num_nulls` in place of `IS NULL` covers one case, and cannot use a pa
 with the lock still held, costs a request for each lookup. It would only add a constraint that is created after the snapshot and
 whose removal runs and commits between two consecutive statements of one request.
 
-Cost: two catalog queries for each lookup, in no additional request. After such DDL, lookups wait for a later snapshot.
+That case was closed later without a request. A unique index that the planner locked and the snapshot lacks must still exist after the
+commit. A nullable column's row must not have been updated twice. The test injects the pause between the two statements:
+`test_constraint_that_is_dropped_as_a_lookup_commits_fails_it`.
+
+Cost: six catalog queries for each lookup, one of them on `pg_locks`, in no additional request. After such DDL, lookups wait for a later snapshot.
 Tests: `test_constraint_that_the_snapshot_violates_fails_the_lookup`, `test_unique_index_that_is_created_during_a_lookup_fails_it`,
 `test_child_or_unused_column_added_after_the_position_has_no_effect`.

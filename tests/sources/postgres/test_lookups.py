@@ -7,8 +7,9 @@ import pyarrow as pa
 import pytest
 
 from crossfeed.model.concurrency import map_in_threads
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import TableLockedError, TransientError
 from crossfeed.model.predicates import Comparison
+from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.snapshot_reader import SnapshotReader
 from crossfeed.testbed.proxy import Proxy
 from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
@@ -385,3 +386,39 @@ def test_lookup_omits_a_partition_whose_detachment_is_pending(database):
         keys = pa.table(ALL_IDS, table.select_columns([]).arrow_schema)
         rows = replica.session.look_up_rows(table, keys, replica.checkpoint.position)
         assert index_rows(table, rows) == database.read_rows(table)
+
+
+@pytest.mark.parametrize(
+    ("addition", "removal"),
+    [
+        ("ADD CONSTRAINT amount_key UNIQUE (amount)", "DROP CONSTRAINT amount_key"),
+        ("ALTER amount SET NOT NULL", "ALTER amount DROP NOT NULL"),
+    ],
+)
+def test_constraint_that_is_dropped_as_a_lookup_commits_fails_it(orders, monkeypatch, addition, removal):
+    def drop_constraint_after_commit(connection, statements, *arguments):
+        first, commit, remainder = statements.partition("COMMIT AND CHAIN;")
+        results = fetch_results(connection, first + commit, *arguments)
+        if commit:
+            orders.execute(f"ALTER TABLE orders {removal}")
+            results += fetch_results(connection, remainder)
+        return results
+
+    fetch_results = Connection.fetch_results
+    with retain_history(orders, "orders", limits=ONE_SNAPSHOT) as replica:
+        orders.execute(f"ALTER TABLE orders {addition}")
+        monkeypatch.setattr(Connection, "fetch_results", drop_constraint_after_commit)
+        with pytest.raises(TransientError, match="altered"):
+            replica.assert_lookup(replica.tables["orders"], {"amount": [1]})
+
+
+def test_repeated_lookup_of_a_locked_table_has_a_short_lock_timeout(orders, monkeypatch):
+    setting = "crossfeed.sources.postgres.lookups._LOCK_TIMEOUT_SECONDS"
+    with retain_history(orders, "orders", limits=ONE_SNAPSHOT) as replica:
+        with orders.connect() as migration:
+            migration.execute("BEGIN; LOCK orders")
+            for first_timeout in (0.1, 1000):
+                monkeypatch.setattr(setting, first_timeout)
+                with pytest.raises(TableLockedError):
+                    replica.assert_lookup(replica.tables["orders"], ALL_IDS)
+        assert replica.assert_lookup(replica.tables["orders"], ALL_IDS) == 100

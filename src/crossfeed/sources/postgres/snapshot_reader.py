@@ -64,7 +64,23 @@ SELECT sha256(textsend(string_agg(DISTINCT definition, ' ' ORDER BY definition))
     WHERE convalidated AND contype NOT IN ('c', 'f')
 ) AS constraints(definition)
 """
-# Spares most lookups a read of pg_locks.
+# A constraint can be dropped as soon as the reader commits. Its index was locked by the planner, and its
+# column's row has then been updated twice since the snapshot.
+_NEW_INDEXES_QUERY = """
+SELECT relation FROM pg_locks WHERE CASE
+    WHEN pid = pg_backend_pid() AND (SELECT oid FROM pg_class WHERE oid = relation) IS NULL
+    THEN starts_with(pg_get_indexdef(relation), 'CREATE UNIQUE') END
+"""
+_INDEXES_QUERY = """
+WITH RECURSIVE tree(oid) AS (
+    SELECT {oid}::oid UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid)
+SELECT indexrelid FROM pg_index WHERE indrelid = ANY(ARRAY(SELECT oid FROM tree))
+"""
+_COLUMN_VERSIONS_QUERY = """
+SELECT (attrelid, attnum, xid)::text FROM pg_attribute, unnest(ARRAY[{xids}]) AS xid
+WHERE attrelid IN ({oids}) AND attname = ANY({names}::name[]) AND NOT attnotnull
+"""
+# Spares most lookups a second read of pg_locks.
 _SCHEMA_UPDATED_CONDITION = """NOT EXISTS (
 SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 WHERE c.oid = {oid} AND nspname = {name} AND n.xmax = 0)
@@ -85,7 +101,12 @@ class SnapshotReader:
     """Begins a transaction on `connection`, which `end_transaction` ends. `catalog` describes `table`."""
 
     def __init__(
-        self, connection: Connection, snapshot_name: str, catalog: Catalog, table: TableSchema
+        self,
+        connection: Connection,
+        snapshot_name: str,
+        catalog: Catalog,
+        table: TableSchema,
+        lock_timeout: float,
     ) -> None:
         self._connection = connection
         self._catalog = catalog
@@ -96,7 +117,7 @@ class SnapshotReader:
         self._quoted_table = ("" if is_partitioned else "ONLY ") + quote_table_name(table.name)
         columns = ", ".join(quote_identifier(column.name) for column in table.value_columns)
         self._selection = f"SELECT {columns} FROM {self._quoted_table}"
-        self._oid_list = ", ".join(map(str, self._import_snapshot(snapshot_name)))
+        self._oid_list = ", ".join(map(str, self._import_snapshot(snapshot_name, lock_timeout)))
         self._scope = f"tableoid IN ({self._oid_list})" if is_partitioned else "true"
         predicate = format_predicate(connection, table, self._decoder.column_types)
         # The log has no changes to the rows that the publication omits, so those cannot be made exact.
@@ -147,20 +168,25 @@ class SnapshotReader:
             for name in self._catalog.tables[self._table.name].columns
             if name in self._table.value_names or quote_identifier(name) in self._predicate
         ]
-        query = _CONSTRAINTS_QUERY.format(
-            oids=self._oid_list, names=sql.Literal(names).as_string(self._connection)
-        )
+        scope = {"oids": self._oid_list, "names": sql.Literal(names).as_string(self._connection)}
+        query, root_oid = _CONSTRAINTS_QUERY.format(**scope), self._catalog.tables[self._table.name].root.oid
         others_query = format_other_relations_query(
             self._connection, self._catalog, self._table, allows_new_partitions=True
         )
         is_schema_updated = _SCHEMA_UPDATED_CONDITION.format(
-            oid=self._catalog.tables[self._table.name].root.oid,
+            oid=root_oid,
             name=sql.Literal(parse_table_name(self._table.name)[0]).as_string(self._connection),
         )
-        others, earlier, _, present, _ = self._connection.fetch_results(
-            f"{others_query} AND {is_schema_updated}; {query}; COMMIT AND CHAIN; {query}; COMMIT"
+        results = self._connection.fetch_results(
+            f"{others_query} AND {is_schema_updated}; {query}; {_NEW_INDEXES_QUERY}; "
+            f"{_COLUMN_VERSIONS_QUERY.format(xids='xmin, xmax', **scope)}; COMMIT AND CHAIN; "
+            f"{query}; {_INDEXES_QUERY.format(oid=root_oid)}; "
+            f"{_COLUMN_VERSIONS_QUERY.format(xids='xmin', **scope)}; COMMIT"
         )
-        if others.ntuples or earlier.get_value(0, 0) != present.get_value(0, 0):
+        others, earlier, new_indexes, next_versions, _, present, indexes, versions, _ = (
+            {result.get_value(row, 0) for row in range(result.ntuples)} for result in results
+        )
+        if others or earlier != present or new_indexes - indexes or versions - next_versions:
             raise self._build_altered_error()
 
     def _build_altered_error(self) -> TableAlteredError:
@@ -177,7 +203,7 @@ class SnapshotReader:
         columns = enumerate(self._table.value_columns)
         return self._decoder.decode({column.name: read_column(result, index) for index, column in columns})
 
-    def _import_snapshot(self, snapshot_name: str) -> list[int]:
+    def _import_snapshot(self, snapshot_name: str, lock_timeout: float) -> list[int]:
         """Return the OIDs of the table and of its partitions in the snapshot."""
         label, table = self._connection.context.label, self._catalog.tables[self._table.name]
         columns = [table.columns[column.name] for column in self._table.value_columns]
@@ -189,6 +215,7 @@ class SnapshotReader:
             *_, described, _, relations = self._connection.fetch_results(
                 "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "
                 f"SET TRANSACTION SNAPSHOT '{snapshot_name}'; "
+                f"SET LOCAL lock_timeout = '{lock_timeout}s'; "
                 f"SET LOCAL statement_timeout = '{_TIMEOUT_SECONDS}s'; "
                 f"SET LOCAL idle_in_transaction_session_timeout = '{_TIMEOUT_SECONDS}s'; "
                 "SET LOCAL constraint_exclusion = off; "  # A CHECK can be newer than the snapshot.

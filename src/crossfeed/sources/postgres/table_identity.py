@@ -19,7 +19,7 @@ from crossfeed.sources.postgres.names import parse_table_name, quote_column_name
 
 # Unlike pg_class, pg_identify_object knows a relation that is newer than the transaction's snapshot.
 _OTHER_RELATIONS_QUERY = """
-SELECT FROM pg_locks, pg_identify_object('pg_class'::regclass, relation, 0)
+SELECT relation FROM pg_locks, pg_identify_object('pg_class'::regclass, relation, 0)
 WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation NOT IN ({oids})
   AND relation NOT IN (SELECT relid FROM pg_partition_ancestors({root_oid}::oid))
   AND type IN ('table', 'foreign table', 'view', 'materialized view') AND schema <> 'pg_catalog'
