@@ -4,8 +4,6 @@ From the independent testers and the developers. Each is a suspicion from readin
 
 - **Views.** With 13 ranges on saturated cores, workers were reported silent and the lag reached 123 s. On two cores with 3,000 changes a second,
   13 workers had no such report and a lag below 1 s. A load beyond their capacity was not tried. Nor was a cut link during a split backfill step.
-- **PostgreSQL.** A cut of the active capture's link to its source cost 11.4 s, and once 12.4 s. An old primary that returns first in a URL with two
-  hosts left a view stale. "Lacks a row that its log has" started a new log under DDL. A locked table delayed other views' lookups by 13 s.
-  Generated partition columns on 14 and 15. `concat` and `array_to_string` drop the padding of a `bpchar`.
-  A constraint that is added after a lookup's snapshot, and dropped between that lookup's commit and its next statement.
+- **PostgreSQL.** A cut of the active capture's link to its source cost 11.4 s, and once 12.4 s.
+  That fits a request's timeout of 10 s.
 - **MongoDB.** On 8.2, a shard that is both added and removed during one outage.
