@@ -5,7 +5,7 @@ capture's next reconnection, the view was repaired from that server. It lost eve
 
 Cause: libpq takes the first host that accepts writes, and its older timeline counted as a log gap.
 
-Fix: with several hosts, each pool first asks all of them for their timeline, and connects only to the highest. That does not help while
+Fix: with several hosts, each pool first asks all of them for their timeline, and puts the highest first. That does not help while
 the current primary is down, so a session also refuses a timeline from which its checkpoint's was promoted. A URL with one host is
 repaired as before, which is how an operator goes back on purpose.
 

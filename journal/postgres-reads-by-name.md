@@ -21,3 +21,7 @@ its log has", which started a new log. It now ends only the session.
 
 Cost: one read of `pg_locks` for each chunk, and two more requests for a checksum range without differences.
 Tests: `test_table_identity.py`.
+
+The first version listed the OIDs with `IN`, as lookups already did. The independent tester of this fix found that the planner copies that
+list for each partition: with 3,650 of them, one backend took 3.2 GB. Scans and lookups now search one multirange from a subquery.
+Test: `test_plan_of_a_scan_does_not_repeat_the_oid_list_for_each_partition`.

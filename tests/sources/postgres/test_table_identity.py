@@ -3,7 +3,9 @@
 import pytest
 
 from crossfeed.model.errors import TransientError
+from crossfeed.sources.postgres.catalog import fetch_catalog
 from crossfeed.sources.postgres.connection import Connection
+from crossfeed.sources.postgres.table_identity import lock_table
 from tests.sources.checksum_checks import count_selected_rows, read_table
 from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 from tests.sources.postgres.history import ONE_SNAPSHOT, retain_history
@@ -104,3 +106,14 @@ def test_rewrite_after_the_snapshot_of_moved_rows_needs_only_a_new_session(order
         replica.reopen()
         replica.read_until(lambda: replica.session.try_end_backfill(table))
         assert replica.rows["orders"] == {(-1,): orders.read_rows(table)[(-1,)]}
+
+
+def test_plan_of_a_scan_does_not_repeat_the_oid_list_for_each_partition(database):
+    database.execute("CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY LIST (id)")
+    for key in range(20):
+        database.execute(f"CREATE TABLE parts_{key} PARTITION OF parts FOR VALUES IN ({key})")
+    with database.source._connect() as connection:
+        catalog = fetch_catalog(connection, ["parts"]).catalog
+        with lock_table(connection, catalog, database.describe("parts")) as scope:
+            plan = str(connection.query(f"EXPLAIN VERBOSE SELECT FROM public.parts WHERE {scope}"))
+    assert plan.count(str(catalog.tables["parts"].leaves[-1].oid)) == 1

@@ -209,8 +209,8 @@ def has_several_hosts(context: ShardContext) -> bool:
     return any("," in parameters.get(key, "") for key in ("host", "hostaddr"))
 
 
-def _find_latest_primary(context: ShardContext, cancelled: threading.Event) -> dict[str, str]:
-    """Return the libpq parameters that select the URL's reachable primary with the highest timeline.
+def _sort_hosts(context: ShardContext, cancelled: threading.Event) -> dict[str, str]:
+    """Return the libpq parameters that list the URL's hosts, with the highest timeline first.
 
     libpq takes the first primary, which after a failover can be the former one.
     """
@@ -222,12 +222,16 @@ def _find_latest_primary(context: ShardContext, cancelled: threading.Event) -> d
 
     results = [probe_host()]
     first_address = results[0][1]
-    for attempt in conninfo_attempts(_parse_url(context)):
+    for attempt in conninfo_attempts(parameters := _parse_url(context)):
         address = {key: str(attempt.get(key, "")) for key in first_address}
         if any(value not in ("", first_address[key]) for key, value in address.items()):
-            with suppress(CrossfeedError, psycopg.Error):
+            try:
                 results.append(probe_host(connect_timeout=_OTHER_HOST_TIMEOUT_SECONDS, **address))
-    return max(results, key=lambda result: result[0])[1]
+            except (CrossfeedError, psycopg.Error):
+                results.append((-1, address))
+    results.sort(key=lambda result: -result[0])
+    host_lists = {key: ",".join(address[key] for _, address in results) for key in first_address}
+    return host_lists | ({"load_balance_hosts": "disable"} if "load_balance_hosts" in parameters else {})
 
 
 def _parse_url(context: ShardContext) -> dict[str, Any]:
@@ -282,7 +286,7 @@ class ConnectionPool:
         self.cancelled = threading.Event()
         self._idle: list[Connection] = []
         self._server_start_time: object = None
-        self._address: dict[str, str] = {}
+        self._host_parameters: dict[str, str] = {}
         self._lock = threading.Lock()
         self._reserved: list[Connection] = []
         self._reserved_lock = threading.Lock()
@@ -324,9 +328,9 @@ class ConnectionPool:
     def _connect_once(self, **overrides: Any) -> Connection:
         if self.cancelled.is_set():
             raise TransientError(f"{self.context.label}: the session is closed")
-        if not self._address and has_several_hosts(self.context):
-            self._address = _find_latest_primary(self.context, self.cancelled)
-        connection = _open_connection(self.context, self.cancelled, **self._address, **overrides)
+        if not self._host_parameters and has_several_hosts(self.context):
+            self._host_parameters = _sort_hosts(self.context, self.cancelled)
+        connection = _open_connection(self.context, self.cancelled, **self._host_parameters, **overrides)
         try:
             connection.query(_SESSION_SETTINGS)
             self._check_server(connection)

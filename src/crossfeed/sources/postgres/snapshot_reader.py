@@ -29,7 +29,11 @@ from crossfeed.sources.postgres.key_arrays import KeyArrays, is_key_type
 from crossfeed.sources.postgres.names import parse_table_name, quote_table_name
 from crossfeed.sources.postgres.predicates import format_predicate
 from crossfeed.sources.postgres.results import read_column
-from crossfeed.sources.postgres.table_identity import format_other_relations_query, has_expected_columns
+from crossfeed.sources.postgres.table_identity import (
+    format_oid_condition,
+    format_other_relations_query,
+    has_expected_columns,
+)
 from crossfeed.sources.postgres.types import CatalogType, find_enum_type
 
 _TIMEOUT_SECONDS = 120
@@ -117,8 +121,9 @@ class SnapshotReader:
         self._quoted_table = ("" if is_partitioned else "ONLY ") + quote_table_name(table.name)
         columns = ", ".join(quote_identifier(column.name) for column in table.value_columns)
         self._selection = f"SELECT {columns} FROM {self._quoted_table}"
-        self._oid_list = ", ".join(map(str, self._import_snapshot(snapshot_name, lock_timeout)))
-        self._scope = f"tableoid IN ({self._oid_list})" if is_partitioned else "true"
+        oids = self._import_snapshot(snapshot_name, lock_timeout)
+        self._oid_list = ", ".join(map(str, oids))
+        self._scope = format_oid_condition(oids) if is_partitioned else "true"
         predicate = format_predicate(connection, table, self._decoder.column_types)
         # The log has no changes to the rows that the publication omits, so those cannot be made exact.
         self._predicate = f"{predicate} AND {catalog.get_filter(table.name).condition}"

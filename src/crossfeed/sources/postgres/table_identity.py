@@ -50,10 +50,22 @@ def lock_table(
     if not has_expected_columns(described, catalog, table):
         raise TransientError(f"{prefix} or one of its columns was renamed during a scan")
     is_limited = privilege.get_value(0, 0) == b"t" and not allows_new_partitions
-    yield f"tableoid IN ({_format_oids(catalog, table)})" if is_limited else "true"
+    yield format_oid_condition([relation.oid for relation in tree.relations]) if is_limited else "true"
     query = format_other_relations_query(connection, catalog, table, is_limited or allows_new_partitions)
     if connection.fetch_results(f"{query}; {'COMMIT' if is_idle else ''}")[0].ntuples:
         raise TransientError(f"{prefix} was renamed, or gained a partition or child, during a scan")
+
+
+def format_oid_condition(oids: list[int]) -> str:
+    """Return the SQL condition for the rows of the relations `oids`.
+
+    The planner would copy an IN list for each partition. It evaluates a subquery once, and estimates that
+    almost every row passes IS NOT NULL.
+    """
+    if len(oids) == 1:
+        return f"tableoid = {oids[0]}::oid"
+    ranges = ",".join(f"[{oid},{oid}]" for oid in oids)
+    return f"nullif((SELECT '{{{ranges}}}'::int8multirange) @> tableoid::int8, false) IS NOT NULL"
 
 
 def has_expected_columns(result: pq.abc.PGresult, catalog: Catalog, table: TableSchema) -> bool:
