@@ -10,6 +10,8 @@
 | The exporter waited after a failure for at least as long as the attempt had taken | In the run with 103 s, a write timed out 33 s into the pause, and the next attempt ended at 93 s | That rule no longer applies to a failure of the object store. The delay starts at 1 s and doubles up to 30 s |
 | Each commit first reads its absent `N.json`, which takes five attempts. Every 404 doubled the wait for the next endpoint, so the paused one could cost 11 s | Commits followed each other after 16 s instead of 5 s | The delay before a hedge doubles only with the attempts that are still pending |
 
+With all three, one run at 40,000 changes/s gave 40.6 s for the views and 49.4 s for the export.
+
 **Wrong guess:** that the paused node held a lock on `_last_checkpoint`. That is only the first object that the client reads.
 
 **Cost:** An export that always fails on the store after a long rewrite repeats it after at most 30 s. After three 404 replies, a slow endpoint has less time to contradict them.
