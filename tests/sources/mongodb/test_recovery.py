@@ -23,9 +23,8 @@ from tests.sources.mongodb.helpers import (
 from tests.waiting import wait_until
 
 
-def catch_up_with_retries(replica):
+def catch_up_with_retries(replica, is_open=True):
     deadline = time.monotonic() + 120
-    is_open = True
     while True:
         try:
             if not is_open:

@@ -287,3 +287,17 @@ def test_database_id_names_the_cluster(client):
     with build_replica(get_url(create_shipments(client, "identified").database)) as replica:
         identity = replica.source.fetch_identity(["shipments"])
     assert identity.database_id == f"database identified of cluster {cluster_id}"
+
+
+@pytest.mark.parametrize("is_recreated", [False, True])
+def test_restart_of_a_shard_after_an_unread_drop_of_the_database_is_a_gap(cluster, client, is_recreated):
+    shipments = create_shipments(client, f"invalidated{is_recreated:d}")
+    with build_replica(get_url(shipments.database)) as replica:
+        replica.backfill()
+        client.drop_database(shipments.database)
+        if is_recreated:
+            create_shipments(client, shipments.database.name)
+        cluster.shards[1].kill()
+        cluster.shards[1].start()
+        with pytest.raises(LogGapError, match="was dropped"):
+            catch_up_with_retries(replica, is_open=False)

@@ -58,6 +58,7 @@ _SNAPSHOT_UNAVAILABLE = 246
 _STALE_CHUNK_HISTORY = 250
 _CHANGE_STREAM_FATAL_ERROR = 280
 _CHANGE_STREAM_HISTORY_LOST = 286
+_CHANGE_STREAM_INVALIDATED = 346
 _COLLECTION_UUID_MISMATCH = 361
 _BSON_OBJECT_TOO_LARGE = 10334
 _TOO_MANY_REQUESTS = 16500  # Azure Cosmos DB's code. MongoDB's own rate limiter labels its errors instead.
@@ -345,6 +346,11 @@ class Client:
             return LogGapError(
                 f"{self.label}: the oplog no longer continues from the stored position: {reason}",
                 "To survive longer outages, raise minRetentionHours with replSetResizeOplog.",
+            )
+        if error.code == _CHANGE_STREAM_INVALIDATED:  # From `explain`. A cursor returns an event instead.
+            return LogGapError(
+                f"{self.label}: database {self.database_name!r} was dropped, which prevents the oplog scan "
+                "that would rule out a shard's restore"
             )
         if error.code == _COLLECTION_UUID_MISMATCH:
             self.has_uuid_mismatch = True
