@@ -9,6 +9,10 @@
 
 A file of a later version may be a successor's. So the exporter lists first, and deletes only after a fenced write of its record has succeeded.
 
+The independent tester of this fix restored the pipeline's storage from a backup. The record's head was then older than the table, and the exporter deleted the files of
+published versions as uncommitted. An attempt after a failure now deletes nothing first if the log has a later commit, or another one with the head's number.
+A running copy of a pipeline is not recognized before the original's next commit.
+
 **Rejected:** Ignoring every file with the table's id. A restore that copies data files before the marker would lose them.
 
 **Cost and limits:** Each retry lists the location. Until the next checkpoint, the log still names the expired versions. A location that is emptied in the

@@ -1,6 +1,7 @@
 """The files of failed attempts, and the collection of garbage while no commit succeeds."""
 
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -9,6 +10,8 @@ from crossfeed.export.data_files import FileWriter
 from crossfeed.export.exporter import TableExporter
 from crossfeed.export.table_log import TableLog
 from crossfeed.model.errors import ConfigError, FencedError, TransientError
+from crossfeed.storage.export_record import ExportRecord, get_export_key
+from crossfeed.storage.owned_record import OwnedRecord, read_record
 from tests.export.readers import count_text_rows, read_with_deltalake
 from tests.export.views import RandomView
 
@@ -86,3 +89,26 @@ def test_committed_files_without_their_log_are_refused_and_kept(storage, view, e
     with pytest.raises(ConfigError, match="holds files"):
         TableExporter(storage, "view", export, 2).export_latest_version()
     assert list_data_files(export) == files
+
+
+@pytest.mark.parametrize("is_last_committed", [False, True])
+def test_exporter_with_a_restored_record_keeps_the_files_of_later_versions(
+    storage, view, export, monkeypatch, is_last_committed
+):
+    key = get_export_key(export.url)
+    backup = read_record(storage.metadata, key, ExportRecord)
+    original = TableExporter(storage, "view", export, 2)
+    original.export_latest_version()
+    view.commit_changes(insert_count=50)
+    with monkeypatch.context() as patches, suppress(TransientError):
+        if not is_last_committed:
+            patches.setattr(TableLog, "commit", fail_commit)
+        original.export_latest_version()
+    files = list_data_files(export)
+    OwnedRecord.acquire(storage.metadata, key, ExportRecord, lambda _: backup)
+    restored = TableExporter(storage, "view", export, 2)
+    for _ in range(2):
+        with pytest.raises(ConfigError, match="another writer"):
+            restored.export_latest_version()
+        restored.record_failure("another writer")
+    assert files <= list_data_files(export)

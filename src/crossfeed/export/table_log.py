@@ -12,7 +12,7 @@ So a paused predecessor can write only files that nothing refers to, or the same
 A file that was written for version N, and is not in a committed version C >= N, is in no later version
 either. So any exporter, even a fenced one, may delete it once the versions before C have expired.
 A file that was written for a version after the head may be a successor's. So it is deleted only if a fenced
-write succeeds after the file was listed.
+write succeeds after the file was listed, and the log has no commit that the record lacks.
 
 A pipeline claims a location by writing a marker with the table's id, and looks for other markers before its
 first commit. So of two pipelines that claim it at once, at least one sees the other, and withdraws. A
@@ -196,10 +196,22 @@ class TableLog:
         """Delete the files of failed attempts and expired versions. Writes nothing to the location."""
         names, record = self._location.list_files(), self._record.value
         self._record.write(record)
+        if self._has_other_writer(names):
+            return
         self.store.delete([name for name in names if is_uncommitted(record, name)])
         self.collect_garbage()
         if self._last_published and self._has_expired(self._last_published):
             self._delete_replaced_files(self._last_published, names)
+
+    def _has_other_writer(self, names: Sequence[str]) -> bool:
+        """Return whether the log has a commit that the record lacks, as when the record is from a backup."""
+        matches = filter(None, map(_LOG_FILE_PATTERN.match, names))
+        if any(int(match[1]) >= self._next_number for match in matches):
+            return True
+        if self.head is None or self._unpublished_commit is None:
+            return False
+        published = self._location.read_optional(get_commit_name(self.head.number))
+        return published not in (None, self._unpublished_commit)
 
     def _delete_replaced_files(self, oldest: _Checkpoint, names: Sequence[str]) -> None:
         """Delete those of `names`, outside the log, that only the versions before `oldest` need."""
