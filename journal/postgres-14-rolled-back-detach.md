@@ -13,5 +13,6 @@ transaction, and so does not rebuild the entry.
 
 Rejected: a restart at each Stream Abort message. A large transaction with many aborted subtransactions would be decoded again for each.
 
-Cost, on 14 only: a reconnection for each such attempt that is rolled back, or is open for over 5 s.
+Cost, on 14 only: a reconnection for each such attempt that is rolled back, or is open for over 5 s. It is put off until the
+session has received a streamed transaction, which precedes any omitted change.
 Test: `test_partition_is_captured_after_its_detachment_was_rolled_back`, which loses the row without the fix under `--server postgres=14.20`.

@@ -52,7 +52,10 @@ def has_backlog(connection: Connection, lsn: int, last_begin: bytes) -> bool:
 
 
 class LogReader:
-    """Reads from the checkpoint `lsn`, whose last transaction has the Begin message `last_begin`."""
+    """Reads from the checkpoint `lsn`, whose last transaction has the Begin message `last_begin`.
+
+    `has_streamed_transaction` is set once the server has sent a part of a transaction before its end.
+    """
 
     def __init__(
         self,
@@ -62,6 +65,7 @@ class LogReader:
         lsn: int,
         last_begin: bytes,
     ) -> None:
+        self.has_streamed_transaction = False
         self._pool = pool
         self._column_names = {name for table in tables for name in table.value_names}
         self._relations: dict[int, Relation] = {}
@@ -91,6 +95,8 @@ class LogReader:
             self._postpone_polling(error)
             self._start_streaming()
             return None
+        if isinstance(reader := self._reader, StreamReader):
+            self.has_streamed_transaction |= reader.has_open_transactions or reader.has_ended_open_transaction
         if part is None:
             return None
         part = self._remove_repeated_transactions(part)

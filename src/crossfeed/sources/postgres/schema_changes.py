@@ -23,7 +23,7 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 
 import msgspec
 
-from crossfeed.model.errors import LogGapError, TableRedefinedError, TransientError
+from crossfeed.model.errors import LogGapError, TableRedefinedError
 from crossfeed.model.predicates import Predicate
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.postgres.catalog import (
@@ -150,6 +150,8 @@ class SchemaMonitor:
             the next reading adds to one of them may have rows from before that start.
         has_stale_decoder: Whether a decoding process goes on omitting a table after that has been attached.
         decoder_restart_lsns: If so, decoding must start again once the log has passed each of these.
+        detaching_xid: If so, a transaction that has tried to detach a partition during the session. A decoder
+            that has streamed it omits that partition after a rollback. A new one skips the transaction.
     """
 
     def __init__(self, connection: Connection, tables: Sequence[TableSchema], schema: CapturedSchema) -> None:
@@ -162,6 +164,7 @@ class SchemaMonitor:
         self.new_table_names: set[str] = set()
         self.has_stale_decoder = connection.info.server_version < _ATTACH_INVALIDATION_VERSION
         self.decoder_restart_lsns: set[int] = set()
+        self.detaching_xid: int | None = None
         self._removed_oids: set[int] = set()
         self._probe = InvalidationProbe()
         self._read_at = float("-inf")
@@ -325,19 +328,15 @@ class SchemaMonitor:
                 self._skip_recent_positions(connection)
 
     def _check_detach_attempts(self, connection: Connection) -> None:
-        """End the session if its stale decoder may have streamed a transaction that detached a partition.
+        """Set `detaching_xid`.
 
-        The decoder goes on omitting that partition after a rollback. A new one skips the aborted transaction.
         An open attempt counts too, because its xid may have overwritten that of an aborted one.
         """
         previous, self._detach_attempts = self._detach_attempts, self._fetch_detach_attempts(connection)
         unread_oids = {item.oid for item in self.attachments if item.lsn in self.decoder_restart_lsns}
         for oid, xid, _ in self._detach_attempts - previous:
             if oid not in unread_oids:
-                raise TransientError(
-                    f"{self._label}: transaction {xid & 0xFFFFFFFF} tried to detach or drop a partition, "
-                    "whose later changes PostgreSQL 14 may send only on a new connection"
-                )
+                self.detaching_xid = xid & 0xFFFFFFFF
 
     def _fetch_detach_attempts(self, connection: Connection) -> set[tuple[int, int, bool]]:
         """With `has_stale_decoder`, return the OID, `link_xmax` and whether that aborted, by partition."""

@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.model.changes import Changes, concatenate_changes
-from crossfeed.model.errors import DataError, LogGapError
+from crossfeed.model.errors import DataError, LogGapError, TransientError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import (
@@ -143,6 +143,7 @@ class PostgresSession(SourceSession):
             with self._pool.acquire_reserved() as connection:
                 if snapshot := self._blocked.check_catalog(connection, part.messages):
                     self._monitor.skip_unobserved_positions(connection, part.lsn or self._lsn)
+            self._check_stale_decoder()
             if snapshot is None or self._monitor.removals:
                 self._delayed_part = part
                 time.sleep(0 if snapshot else duration)
@@ -314,6 +315,13 @@ class PostgresSession(SourceSession):
             with self._pool.acquire_reserved() as connection:
                 self._marker, self._marked_lsns = emit_marker(connection), min_lsns
             self._marker_deadline = time.monotonic() + _MARKER_TIMEOUT_SECONDS
+
+    def _check_stale_decoder(self) -> None:
+        if (xid := self._monitor.detaching_xid) and self._log.has_streamed_transaction:
+            raise TransientError(
+                f"{self._context.label}: transaction {xid} tried to detach or drop a partition, whose later "
+                "changes PostgreSQL 14 may send only on a new connection"
+            )
 
     def _restart_stale_decoder(self) -> None:
         """Call between transactions, before an attached partition is read or a checkpoint follows it."""
