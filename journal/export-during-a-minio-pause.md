@@ -12,6 +12,10 @@
 
 With all three, one run at 40,000 changes/s gave 40.6 s for the views and 49.4 s for the export.
 
+**Review:** The independent tester of these fixes called the new client weaker, because it also left a node on which only the table was unreadable.
+It now leaves a node only if an object that the pipeline never accesses is unreadable there too (`test_client_stays_on_an_endpoint_that_fails_only_for_the_table`).
+A reader with one endpoint can still wait for the whole pause.
+
 **Wrong guess:** that the paused node held a lock on `_last_checkpoint`. That is only the first object that the client reads.
 
 **Cost:** An export that always fails on the store after a long rewrite repeats it after at most 30 s. After three 404 replies, a slow endpoint has less time to contradict them.

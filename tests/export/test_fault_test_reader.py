@@ -14,14 +14,30 @@ from crossfeed.testbed.runner.history import History
 from tests.waiting import wait_until
 
 
-def test_read_after_a_failure_uses_the_next_endpoint(tmp_path, minio):
+def create_table(tmp_path, minio):
     metadata = {"userMetadata": json.dumps({"view_name": "view", "version": 1, "positions": []})}
     write_deltalake(tmp_path, pa.table({"id": [1]}), commit_properties=CommitProperties(metadata))
     url, name = f"{minio.url}/{tmp_path.name}", f"_delta_log/{0:020}.json"
     S3ObjectStore(url, minio.options).put(name, (tmp_path / name).read_bytes())
+    return url
+
+
+def test_read_after_a_failure_uses_the_next_endpoint(tmp_path, minio):
+    url = create_table(tmp_path, minio)
     with Proxy(minio.port) as proxy:
         proxy.cut()
         options = minio.options | {"endpoint": [proxy.rewrite_url(minio.endpoint), minio.endpoint]}
         with closing(ExportRecorder(Export(url, options, float("inf")), history := History())):
             wait_until(lambda: len(history.export_reads) >= 3)
     assert [read.error is None for read in history.export_reads[:3]] == [False, True, True]
+
+
+def test_client_stays_on_an_endpoint_that_fails_only_for_the_table(tmp_path, minio):
+    url = f"{minio.url}/{tmp_path.name}"
+    with Proxy(minio.port) as proxy:
+        proxy.cut()
+        options = minio.options | {"endpoint": [minio.endpoint, proxy.rewrite_url(minio.endpoint)]}
+        with closing(ExportRecorder(Export(url, options, float("inf")), history := History())):
+            wait_until(lambda: len(history.export_reads) >= 3)
+    first_error = history.export_reads[0].error
+    assert first_error and {read.error for read in history.export_reads} == {first_error}
