@@ -5,8 +5,11 @@ capture's next reconnection, the view was repaired from that server. It lost eve
 
 Cause: libpq takes the first host that accepts writes, and its older timeline counted as a log gap.
 
-Fix: with several hosts, each pool first asks all of them for their timeline, and puts the highest first. That does not help while
-the current primary is down, so a session also refuses a timeline from which its checkpoint's was promoted. A URL with one host is
+Failed attempt: taking the highest timeline. The independent tester noted that a standby which is promoted for a drill then wins over
+the real primary.
+
+Fix: with several hosts, each pool first tries all of them, and fails if two accept writes. Otherwise it puts the primary first, so a
+running session stays with it. That does not help while the current primary is down, so a session also refuses a timeline from which its checkpoint's was promoted. A URL with one host is
 repaired as before, which is how an operator goes back on purpose.
 
 Cost: one short connection to each host for each pool, and 2 s for a host that drops packets.

@@ -304,7 +304,14 @@ def test_former_primary_that_is_listed_first_is_not_followed(primary, tmp_path):
             primary.assert_replicated(replica)
         promoted.execute("SELECT pg_promote()")
         promoted.execute("INSERT INTO orders VALUES (101)")
+        with pytest.raises(
+            TransientError, match=f":{primary.server.port} and .*:{server.port} accept writes"
+        ):
+            replica.reopen()
+        primary.server.stop()
         with promoted.replicate("orders", source=source) as replica:
+            primary.server.start()
+            replica.session._pool.connect().close()
             promoted.assert_replicated(replica)
             stop_session(promoted, replica)
             server.stop()

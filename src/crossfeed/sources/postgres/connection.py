@@ -43,9 +43,9 @@ SELECT pg_catalog.set_config('search_path', pg_catalog.concat_ws(',', 'pg_catalo
 SELECT set_config(name, '0', false) FROM pg_settings
 WHERE name IN ('transaction_timeout', 'idle_session_timeout')
 """
-_TIMELINE_QUERY = """
-SELECT CASE WHEN pg_is_in_recovery() THEN '0' ELSE left(pg_walfile_name(pg_current_wal_lsn()), 8) END
-"""
+_PRIMARY_QUERY = (
+    "SELECT CASE WHEN NOT pg_is_in_recovery() THEN extract(epoch FROM pg_postmaster_start_time()) END"
+)
 _OTHER_HOST_TIMEOUT_SECONDS = 2
 _RECEIVED_BYTE_COUNT = struct.Struct("128xQ")  # tcpi_bytes_received in Linux's struct tcp_info.
 _CONNECTION_LIMIT_PATTERN = (
@@ -210,27 +210,32 @@ def has_several_hosts(context: ShardContext) -> bool:
 
 
 def _sort_hosts(context: ShardContext, cancelled: threading.Event) -> dict[str, str]:
-    """Return the libpq parameters that list the URL's hosts, with the highest timeline first.
+    """Return the libpq parameters that list the URL's hosts with the primary first.
 
-    libpq takes the first primary, which after a failover can be the former one.
+    Raise `TransientError` for two primaries, since the application may be writing to either.
     """
+    primaries: dict[object, dict[str, str]] = {}  # By start time, since a server can have several addresses.
 
-    def probe_host(**overrides: Any) -> tuple[int, dict[str, str]]:
+    def probe_host(**overrides: Any) -> dict[str, str]:
         with closing(_open_connection(context, cancelled, **overrides)) as connection:
-            info, [(timeline,)] = connection.info, connection.query(_TIMELINE_QUERY)
-            return int(timeline, 16), {"host": info.host, "hostaddr": info.hostaddr, "port": str(info.port)}
+            info, [(start_time,)] = connection.info, connection.query(_PRIMARY_QUERY)
+            address = {"host": info.host, "hostaddr": info.hostaddr, "port": str(info.port)}
+            return primaries.setdefault(start_time, address) if start_time else address
 
-    results = [probe_host()]
-    first_address = results[0][1]
+    addresses = [probe_host()]
     for attempt in conninfo_attempts(parameters := _parse_url(context)):
-        address = {key: str(attempt.get(key, "")) for key in first_address}
-        if any(value not in ("", first_address[key]) for key, value in address.items()):
-            try:
-                results.append(probe_host(connect_timeout=_OTHER_HOST_TIMEOUT_SECONDS, **address))
-            except (CrossfeedError, psycopg.Error):
-                results.append((-1, address))
-    results.sort(key=lambda result: -result[0])
-    host_lists = {key: ",".join(address[key] for _, address in results) for key in first_address}
+        address = {key: str(attempt.get(key, "")) for key in addresses[0]}
+        if any(value not in ("", addresses[0][key]) for key, value in address.items()):
+            addresses.append(address)
+            with suppress(CrossfeedError, psycopg.Error):
+                probe_host(connect_timeout=_OTHER_HOST_TIMEOUT_SECONDS, **address)
+    if len(primaries) > 1:
+        names = " and ".join(f"{item['host']}:{item['port']}" for item in primaries.values())
+        raise TransientError(
+            f"{context.label}: the URL is ambiguous, because the servers {names} accept writes",
+            "Stop the one that the application does not use, or remove it from the URL.",
+        )
+    host_lists = {key: ",".join(address[key] for address in addresses) for key in addresses[0]}
     return host_lists | ({"load_balance_hosts": "disable"} if "load_balance_hosts" in parameters else {})
 
 
