@@ -21,7 +21,17 @@ counted again. `shard_continuity.py` has the argument. It needs no new privilege
 
 Cost: after a change of a primary, every shard scans its backlog once to six times. An intact shard is repaired if the interval has no event of the database on it and
 a scan takes over about 5 s, or if a scan takes over 600 s. The proof assumes that a restored shard's first write is later than the interval.
-It cannot see the loss of a write that capture had not reached, such as a chunk's arrival during an outage of capture.
+
+Open: a restore to a time in or after the interval can lose a chunk's arrival, which has no event. The view keeps the chunk's documents.
+`test_restore_of_a_shard_that_loses_only_a_migrated_chunk_is_a_gap` is the expected failure.
+
+| Attempt | Result |
+|---|---|
+| `showMigrationEvents` | A mongos refuses it, with error 31123 |
+| `showSystemEvents`, `config.collections` | Neither shows the migration of one of a shard's several chunks |
+| A gap if `config.chunks` shows an arrival since the interval, at a shard with a new primary | It detects the loss, but also repairs after a plain restart, so `test_sharded_mongodb_migration_and_shard_restart` fails. It needs a new privilege too |
+
+An oplog entry after the arrival proves nothing, since the restored shard's new entries are after it too.
 
 Tests: `test_restart_of_a_shard_without_a_captured_change_is_a_gap_only_after_a_restore`, `test_restore_to_a_time_after_a_recent_heartbeat_is_a_gap`,
 `test_restore_of_a_shard_that_lacks_an_earlier_change_is_a_gap`, `test_restarts_and_elections_of_shards_under_load_are_no_gap`.

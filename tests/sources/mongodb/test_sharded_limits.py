@@ -301,3 +301,24 @@ def test_restart_of_a_shard_after_an_unread_drop_of_the_database_is_a_gap(cluste
         cluster.shards[1].start()
         with pytest.raises(LogGapError, match="was dropped"):
             catch_up_with_retries(replica, is_open=False)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a mongos reports no chunk migration")
+@pytest.mark.parametrize("is_before_position", [False, True])
+def test_restore_of_a_shard_that_loses_only_a_migrated_chunk_is_a_gap(
+    cluster, client, tmp_path, monkeypatch, is_before_position
+):
+    for module in (event_window, history):
+        monkeypatch.setattr(module, "INTERVAL_DURATION", 600 << 32)
+    shipments, shard = create_shipments(client, f"migrated{is_before_position:d}"), cluster.shards[1]
+    shipments.insert_many([{"_id": -1}, {"_id": 1}])
+    with build_replica(get_url(shipments.database)) as replica:
+        replica.backfill()
+        back_up_shard(shard, tmp_path / "backup")
+        client.admin.command("moveChunk", shipments.full_name, find={"_id": -1}, to="shard1")
+        if is_before_position:
+            catch_up_with_retries(replica)
+        restore_shard(shard, tmp_path / "backup")
+        assert list(shipments.find()) == [{"_id": 1}]
+        with pytest.raises(LogGapError):
+            catch_up_with_retries(replica)
