@@ -19,7 +19,11 @@ Without those grants, replicas passed as shards. The path now also comes from `e
 shards with the same template or path unless both prove a difference, and names the grant. The replicas' names do not help, since independent clusters repeat them too.
 
 Capture does not refuse what is merely unproven: that would stop correct pipelines of the last release, whose manual asks only for `SELECT` on the tables, and any whose Keeper is down.
-So an edit of a URL to another shard's replica still passes without the grants, until a view is planned. Cost: such pipelines need the grant before their next rebuild.
+So an edit of a URL to another shard's replica still passed without the grants. The fix's author reproduced that on a running pipeline: the view was `fresh` with one shard's rows twice.
+Capture now repeats planning's proof if an edited URL leads to other locations, before it abandons its log. It queries the other shards, since a stored result would not show a later grant.
+Cost: such pipelines need the grant before their next rebuild or such an edit, and that capture must then reach every shard once.
+An edit before the first start after an upgrade is not recognized, since the record has no locations yet. Test: `test_url_edited_to_a_possible_replica_of_another_shard_is_refused`.
+
 Equal paths in auxiliary Keepers cannot be told apart, and need separate sources.
 Tests: `test_replicas_of_one_table_are_one_shard`, `test_shards_with_one_path_in_an_unreadable_keeper_are_refused`, `test_macros_stand_in_for_an_unreadable_system_replicas`.
 

@@ -8,10 +8,18 @@ from types import SimpleNamespace
 import pyarrow as pa
 import pytest
 
+from crossfeed.cluster.capture.identity import store_database_id, verify_identity
+from crossfeed.config.sources import ClickHouseConfig
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.clickhouse.catalog import fetch_table_identity
+from crossfeed.sources.clickhouse.source import ClickHouseSource
 from crossfeed.sources.identity import check_shard_identities
+from crossfeed.sources.registry import create_source
+from crossfeed.storage.metadata_store import SqliteMetadataStore
+from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.records import CaptureRecord, ShardId
+from crossfeed.storage.segments import Stream
 from crossfeed.testbed.clickhouse import ClickHouseServer
 from tests.sources.clickhouse.database import Database
 
@@ -114,3 +122,59 @@ def test_macros_stand_in_for_an_unreadable_system_replicas(macros, message):
     clients = [SimpleNamespace(fetch_table=partial(fetch_table, index)) for index in range(2)]
     with pytest.raises(ConfigError, match=message) if message else nullcontext():
         check_shard_identities("warehouse", [fetch_table_identity(client, "rates") for client in clients])
+
+
+@pytest.mark.parametrize(
+    ("granted_hosts", "started_shards"),
+    [
+        ("", [0, 1, 1]),
+        ("a", [0, 1]),
+        ("c", [0, 1]),
+        pytest.param(
+            "",
+            [0],
+            id="edited during an upgrade",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="the record has no previous locations"
+            ),
+        ),
+    ],
+)
+def test_url_edited_to_a_possible_replica_of_another_shard_is_refused(
+    tmp_path, monkeypatch, granted_hosts, started_shards
+):
+    """Hosts a and c are replicas, and so are b and d. Only `granted_hosts` show their Keeper paths."""
+
+    def fetch_table(host, query):
+        if "system.tables" in query:
+            engine = "ReplicatedMergeTree('/tables/{uuid}/{shard}', '{replica}') ORDER BY id"
+            return pa.table({"location": [host], "engine_full": [engine], "table_uuid": [TABLE_UUID]})
+        if host in granted_hosts:
+            return pa.table({"zookeeper_path": [f"/tables/{TABLE_UUID}/{host in 'bd':d}"]})
+        raise ConfigError("Not enough privileges")
+
+    def fetch_identity(source, *arguments):
+        client = SimpleNamespace(fetch_table=partial(fetch_table, source.context.url[-1]))
+        return fetch_table_identity(client, "rates")
+
+    def start_session(hosts, shard):
+        config = ClickHouseConfig(type="clickhouse", urls=[f"http://{host}" for host in hosts], tables=tables)
+        source = create_source("warehouse", shard, config, "0" * 12)
+        database_id = verify_identity(source, ["rates"], records[shard], metadata)
+        store_database_id(source, database_id, records[shard])
+
+    monkeypatch.setattr(ClickHouseSource, "fetch_identity", fetch_identity)
+    metadata, tables = SqliteMetadataStore(tmp_path / "metadata"), {"rates": {"primary_key": ["id"]}}
+    empty = CaptureRecord(1, Stream("log"), Stream("state"))
+    records = [
+        OwnedRecord.acquire(metadata, ShardId("warehouse", shard).key, CaptureRecord, lambda _: empty)
+        for shard in (0, 1)
+    ]
+    for shard in started_shards:
+        start_session("ab", shard)
+    for _ in range(2):
+        with pytest.raises(TransientError, match=r"GRANT SELECT ON system\.replicas"):
+            start_session("ac", 1)
+    start_session("ab", 1)
+    granted_hosts = "abcd"
+    start_session("ad", 1)

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from crossfeed.model.errors import ConfigError, DataError, LogGapError, TransientError
 from crossfeed.sources.base import Source
-from crossfeed.sources.identity import SourceIdentity, check_distinct_shards
+from crossfeed.sources.identity import SourceIdentity, check_distinct_shards, check_shard_identities
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord, read_record
@@ -56,6 +56,8 @@ def verify_identity(
     if len(context.config.urls) > 1:
         is_same_database = identity.database_id and identity.database_id == stored.database_id
         has_moved = stored.locations and stored.locations.isdisjoint(identity.locations)
+        if has_moved and identity.possible_locations and stored.url_digest != _digest_url(context.url):
+            _check_possible_replicas(source, identity, table_names)
         if has_moved and not is_same_database and is_url_edited(context.url, stored):
             raise LogGapError(f"the edited URL of {context.label} leads to another database")
         if stored.locations != identity.locations:
@@ -116,6 +118,21 @@ def find_previous_url(source: Source, record: CaptureRecord) -> str | None:
     urls_by_digest = {_digest_url(url): url for url in source.context.config.urls}
     del urls_by_digest[_digest_url(source.context.url)]
     return urls_by_digest.get(record.url_digest)
+
+
+def _check_possible_replicas(source: Source, identity: SourceIdentity, table_names: Sequence[str]) -> None:
+    """Repeat planning's proof that the shards differ. The servers are queried, so a new grant counts."""
+
+    def fetch_identity(shard: int, url: str) -> SourceIdentity:
+        if shard == source.context.shard:
+            return identity
+        return _create_source_at(source, shard, url).fetch_identity(table_names)
+
+    try:
+        identities = [fetch_identity(shard, url) for shard, url in enumerate(source.context.config.urls)]
+        check_shard_identities(source.context.source_name, identities)
+    except ConfigError as error:
+        raise TransientError(error.message, error.hint) from None
 
 
 def _check_other_shards(
