@@ -31,6 +31,16 @@ The independent tester of views showed these on a running pipeline.
 
 The same guard now covers the operand of `IN`, and the later operands of `coalesce`. The developer of the engine had listed both.
 
+## Regression: the guard read an unneeded error cell
+
+The independent tester of recent fixes showed that `coalesce(quantity * 2, amount, (SELECT ... WHERE p.id = o.id + 1))` stopped at a NaN in
+`amount`. The key's guard had `amount IS NULL`, but not the fallible test before it. `CASE` had the same mistake.
+
+Fix: the guard has all tests up to the last infallible one, in their written order. Dropping the tests after a fallible one was rejected,
+as they may protect a cast of text. Cost: such a fallible test is also evaluated where an enclosing query does not need the column.
+
+Test: `test_key_guard_does_not_read_an_error_cell_in_an_untaken_branch`.
+
 ## Open
 
 - `WHERE a.x < b.y AND CAST(a.s AS INTEGER) = b.k`. The failed key has no matches, so only a scan of all of `b`, in all

@@ -1,12 +1,19 @@
 """An expression that fails for a row does not block a view if an earlier equality has no match for it."""
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from crossfeed.model.changes import Changes
 from tests.engine.literal_tables import LiteralTables, count_view_rows
+from tests.engine.local_cluster import LocalCluster
+from tests.engine.test_error_cells import set_errors
+from tests.planner.catalog import plan_sql
 
 COLUMNS = "id BIGINT; k BIGINT; month INTEGER; day DATE; text VARCHAR; estimate DOUBLE"
 DAY = "make_date(2026, o.month, 1)"
 ITEMS = "FROM db.i WHERE i.k = o.k"
+NEXT_ITEM = "(SELECT i.month FROM db.i WHERE i.id = o.id + 1)"
 UNTAKEN_BRANCH = pytest.mark.xfail(strict=True, reason="the subquery's key is computed for all rows")
 
 
@@ -34,6 +41,9 @@ def create_tables(order_count=1000):
         f"WHERE CASE WHEN month < 13 THEN {DAY} NOT IN (SELECT day FROM db.i WHERE id < 4) ELSE true END",
         f"WHERE coalesce(k > 0, EXISTS (FROM db.i WHERE i.day = {DAY}))",
         f"WHERE coalesce(NULL, id > 4 OR NULL, {DAY} IN (SELECT day FROM db.i WHERE id > 2))",
+        f"WHERE coalesce(id * 2 < 0 OR NULL, k > 0, EXISTS (FROM db.i WHERE i.day = {DAY}))",
+        f"WHERE k < 9 AND coalesce(nullif(month * 2, 4), nullif(k, 0), {NEXT_ITEM}) > 2",
+        f"JOIN db.i p ON p.id = o.k WHERE 2 < coalesce(o.month * 2, o.k, {NEXT_ITEM})",
         pytest.param(
             f"WHERE CASE WHEN month - 1 < 12 THEN EXISTS (FROM db.i WHERE i.day = {DAY}) ELSE true END",
             marks=UNTAKEN_BRANCH,
@@ -47,7 +57,7 @@ def test_row_without_a_match_does_not_block(clauses, order_count):
     expected = tables.compute_expected_rows(sql)
     tables.database.execute("INSERT INTO db.o VALUES (98, 98, 2147483647, NULL, '1', 'NaN')")
     tables.database.execute("INSERT INTO db.i VALUES (99, 99, 1, NULL, 'x', 1)")
-    expected.update([(98,)] if any(word in clauses for word in ("LEFT", "ELSE", "coalesce")) else [])
+    expected.update([(98,)] if any(word in clauses for word in ("LEFT", "ELSE", "WHERE coalesce")) else [])
     assert count_view_rows(tables.load_view(sql, 2)) == expected
 
 
@@ -63,3 +73,30 @@ def test_row_without_a_match_does_not_block(clauses, order_count):
 def test_subquery_reads_the_outer_column_of_its_condition(subquery):
     tables, sql = create_tables(), f"SELECT o.id, ({subquery}) AS x FROM db.o"
     assert count_view_rows(tables.load_view(sql)) == tables.compute_expected_rows(sql)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        f"coalesce(id * 2, estimate, {NEXT_ITEM})",
+        f"coalesce(id, estimate, {NEXT_ITEM})",
+        f"CASE WHEN id + 1 < 1 THEN coalesce(estimate, {NEXT_ITEM}) END",
+        f"CASE WHEN id + 1 > 1 THEN 0 WHEN estimate > 0 THEN {NEXT_ITEM} END",
+        "CASE WHEN id + 1 > 1 THEN true WHEN estimate > 0 THEN id + 1 IN (SELECT id FROM db.i) END",
+        f"coalesce(nullif(id * 2, 4), k, estimate, {NEXT_ITEM})",
+        f"coalesce((SELECT i.k FROM db.i WHERE i.month = o.month), estimate, {NEXT_ITEM})",
+        f"coalesce(nullif(id * 2, 4), nullif(k, 0), {NEXT_ITEM})",
+    ],
+)
+def test_key_guard_does_not_read_an_error_cell_in_an_untaken_branch(value):
+    tables, sql = create_tables(), f"SELECT o.id, {value} AS x FROM db.o"
+    tables.descriptions[0] = replace(tables.descriptions[0], fallible_columns=frozenset(["estimate"]))
+    cluster = LocalCluster(plan_sql(sql, tables.descriptions), 2)
+    for mirror in cluster.plan.mirrors:
+        table = mirror.table
+        rows = tables.database.sql(f"FROM db.{table.name}").to_arrow_table().select(table.value_names)
+        changes = Changes.from_rows(rows).conform_to(table)
+        if table.name == "o" and "estimate" in table.value_names:
+            changes = set_errors(changes, "estimate", np.ones(len(changes), np.bool_))
+        cluster.apply({(mirror.name, 0): changes})
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql)

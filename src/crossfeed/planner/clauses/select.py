@@ -285,7 +285,7 @@ class SelectBinder:
         """Return the value of `test` if it can guard a key, and otherwise an empty list."""
         with suppress(ConfigError):  # It uses the parameter of a lambda.
             value = self._state.bind_predicate(test, is_condition=False)[0].condition
-            if not value.is_fallible and self._state.block.variables.issuperset(value.variables):
+            if self._state.block.variables.issuperset(value.variables):
                 return [value]
         return []
 

@@ -104,7 +104,12 @@ def guard_correlation(query: Query, conditions: Sequence[Scalar]) -> Query:
 
 
 def _guard_outer_keys(pairs: KeyPairs, conditions: Sequence[Scalar]) -> KeyPairs:
-    guard = conjoin_scalars(conditions)
+    """Evaluate `conditions` in order, since each one protects the error cells that later ones read.
+
+    Trailing fallible conditions protect none, and are omitted.
+    """
+    count = max((number for number, item in enumerate(conditions, 1) if not item.is_fallible), default=0)
+    guard = conjoin_scalars([replace(item, is_fallible=True) for item in conditions[:count]])
     return tuple(
         (guard_scalar(guard, outer) if outer.is_fallible else outer, inner) for outer, inner in pairs
     )
