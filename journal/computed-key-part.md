@@ -59,3 +59,17 @@ anew. Each of those has a left join's condition that an error makes unknown, bef
 that stores the pruning column ends between the two, so the inner join has an unknown key, as after any stage.
 
 Test: `tests/engine/test_pruning_keys.py`.
+
+## Regression: many failures in a pruning column were slow
+
+The independent tester of recent fixes joined on `r.day = make_date(o.year, o.month, o.day)` with month 0 in a million unmatched rows.
+The workers took 16.7 CPU-seconds instead of 1.2. A profile put three quarters of the time in `TRY`, at about 8 microseconds for each failure.
+Each probe also indexed all rows with an error.
+
+Fix: after a failure, repeated arguments are evaluated once. A probe indexes only the errors whose keys have a probed hash.
+The million rows now take 2.1 to 2.2 CPU-seconds, against 1.1 with a valid month.
+Failures with distinct arguments cost as much as before, and each probe still reads the keys of all errors.
+
+Rejected: no pruning for `make_date`. 100,000 valid orders with 1,000 rates for each carrier then took 6 CPU-seconds instead of 0.14.
+
+Test: `test_repeated_failures_are_evaluated_once_and_indexed_only_if_probed`.

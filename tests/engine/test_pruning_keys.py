@@ -3,10 +3,14 @@
 from random import Random
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from crossfeed.engine.expressions import ExpressionEvaluator
+from crossfeed.engine.relation import Relation
 from crossfeed.model.changes import Changes, Operation
+from crossfeed.model.plan import Expression, InputColumn
 from tests.engine.literal_tables import LiteralTables, count_view_rows
 from tests.engine.local_cluster import LocalCluster
 from tests.engine.restartable_cluster import RestartableCluster
@@ -46,6 +50,53 @@ def test_error_blocks_only_while_the_other_key_matches(join, right_row_count, fa
     assert upsert_row(failing, 6, MAX_BIGINT, is_error_cell) == [(f"db.{failing}", "id = 9")]
     assert upsert_row(failing, 6, 2) == []
     assert count_view_rows(cluster) == {(9, 2 if failing == "b" else 3): 1}
+
+
+@pytest.mark.parametrize(
+    "value_count",
+    [
+        3,
+        pytest.param(1000, marks=pytest.mark.xfail(strict=True, reason="each distinct failure is evaluated")),
+    ],
+)
+def test_repeated_failures_are_evaluated_once_and_indexed_only_if_probed(value_count, monkeypatch):
+    guarded_counts, indexed_counts = [], []
+    run_query, load_rows = ExpressionEvaluator._run_query, Relation.load_rows
+
+    def record_query(evaluator, expressions, columns, row_count):
+        guarded_counts.extend(row_count for item in expressions if item.sql.startswith("TRY("))
+        return run_query(evaluator, expressions, columns, row_count)
+
+    def record_rows(relation, rows):
+        indexed_counts.append(len(rows))
+        load_rows(relation, rows)
+
+    tables = LiteralTables(
+        a=(
+            COLUMNS,
+            10**6,
+            f"SELECT range, least(range, 9), {MAX_BIGINT} - range % {value_count} FROM range(1000)",
+        ),
+        b=(COLUMNS, 10, "VALUES (1, 10, 1)"),
+    )
+    monkeypatch.setattr(ExpressionEvaluator, "_run_query", record_query)
+    cluster = tables.load_view("SELECT a.id, b.v FROM db.a LEFT JOIN db.b ON b.ref = a.ref AND b.v = a.v * 2")
+    assert len(count_view_rows(cluster)) == 1000
+    guarded_count = sum(guarded_counts)
+    monkeypatch.setattr(Relation, "load_rows", record_rows)
+    tables.database.execute("UPDATE db.b SET ref = 5")
+    tables.upsert_tables(cluster, "b")
+    assert [error.key for error in cluster.errors.blocking.examples] == ["id = 5"]
+    assert (guarded_count, max(indexed_counts)) == (3, 1)
+
+
+def test_repeated_arguments_keep_their_values_beside_a_failure():
+    argument = InputColumn(0, "value")
+    expression = Expression("a0::VARCHAR || ':' || a0::INTEGER", (argument,))
+    columns = {argument: pa.array([1.0, *[0.0, -0.0, None, float("nan")] * 3]).slice(1)}
+    values, messages = ExpressionEvaluator().evaluate_with_failures(expression, columns, 12)
+    assert values.to_pylist() == ["0.0:0", "-0.0:0", None, None] * 3
+    assert messages.is_valid().to_pylist() == [False, False, False, True] * 3
 
 
 def build_sql(random):

@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import Indexes, Mask, get_array, get_arrays, get_validity
+from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.model.errors import DataError
 from crossfeed.model.plan import Expression, InputColumn, Output
 from crossfeed.model.predicates import (
@@ -96,7 +97,7 @@ class ExpressionEvaluator:
         with suppress(DataError):
             [values] = self.evaluate([expression], columns.__getitem__, row_count)
             return values, pa.nulls(row_count, pa.large_string())
-        results = self._evaluate_guarded(expression, columns, row_count)
+        results = self._evaluate_distinct_rows(expression, columns, row_count)
         is_failed = ~get_validity(results)
         messages = [_FAILURE_MESSAGE] * results.null_count
         # Each of DuckDB's messages costs a query.
@@ -139,6 +140,23 @@ class ExpressionEvaluator:
         rows = self._connection.from_arrow(pa.table({"text": values, "number": np.arange(len(values))}))
         ranks = rows.project(f"number, dense_rank() OVER (ORDER BY CAST(text AS {sql_type})) AS rank")
         return pc.if_else(values.is_valid(), get_array(ranks.order("number").to_arrow_table(), "rank"), None)
+
+    def _evaluate_distinct_rows(
+        self, expression: Expression, columns: Mapping[InputColumn, pa.Array], row_count: int
+    ) -> pa.Array:
+        """Like `_evaluate_guarded`, but once for repeated arguments: each failure costs a C++ exception."""
+        # Floats are grouped by their bits, because an expression can distinguish -0.0 from 0.0.
+        keys = [
+            array.view(f"int{array.type.bit_width}") if pa.types.is_floating(array.type) else array
+            for array in map(columns.__getitem__, expression.arguments)
+        ]
+        if keys and row_count:
+            group_ids, group_count = assign_group_ids_by_hash(keys)
+            if 2 * group_count <= row_count:
+                rows = np.unique(group_ids, return_index=True)[1]
+                distinct = {argument: columns[argument].take(rows) for argument in expression.arguments}
+                return self._evaluate_guarded(expression, distinct, group_count).take(group_ids)
+        return self._evaluate_guarded(expression, columns, row_count)
 
     def _evaluate_guarded(
         self, expression: Expression, columns: Mapping[InputColumn, pa.Array], row_count: int

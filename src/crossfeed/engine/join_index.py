@@ -4,7 +4,7 @@ With `Join.pruning_columns`, two rows with equal keys match in three disjoint ca
 
 1. The probing row has an error in a pruning column. This needs an index on the keys alone, which is built
    at the first such row.
-2. Only the stored row has such an error. Errors are rare, so those rows are indexed anew for each probe.
+2. Only the stored row has such an error. Each probe indexes those of them whose key has a probed hash.
 3. Neither has, and their pruning columns are equal. An error cell is NULL, and so equals nothing.
 
 The relation is symmetric and reads only stored columns, so every search finds the same pairs.
@@ -16,8 +16,8 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, Mask
-from crossfeed.columnar.hashing import assign_group_ids_by_hash
+from crossfeed.columnar.arrays import Indexes, Mask, find_members
+from crossfeed.columnar.hashing import assign_group_ids_by_hash, hash_columns
 from crossfeed.engine.error_causes import find_error_cells
 from crossfeed.engine.layout import RelationLayout
 from crossfeed.engine.relation import UNCHANGED, Relation
@@ -90,6 +90,8 @@ class JoinIndex:
         if not (self._fallible_names and len(relation.error_slots) and len(arrays[0])):
             return
         error_slots = relation.error_slots[states[relation.states[relation.error_slots]]]
+        hashes = hash_columns(relation.read_columns(names, error_slots))
+        error_slots = error_slots[find_members(hashes, hash_columns(arrays))]
         if (has_error := self._find_errors(error_slots)) is None:
             return
         table = relation.read_rows(list(dict.fromkeys(names)), error_slots[has_error])
