@@ -51,6 +51,7 @@ DEEP_NAME = quote_identifier(DEEP_KEY)
         (f"{DEEP_PATH} AS path, (SELECT json_extract('1', path))", "54001"),
         (f"{DEEP_PATH} AS path, json_extract('1', alias.path)", "54001"),
         (f"{{'path': {DEEP_PATH}}} AS item, json_extract('1', item.path)", "42P01"),
+        (f"(SELECT json_extract('1', item.path) FROM (SELECT {{'path': {DEEP_PATH}}} AS item))", "54001"),
         (f"order_id AS path, {DEEP_PATH} AS path, json_extract('1', path)", "54001"),
         (f"'{'[*]' * MAX_DEPTH}' AS half, json_extract('1', '$' || half || half)", "54001"),
         (f"{DEEP_ARRAY} AS document, document.json_contains('1')", "54001"),

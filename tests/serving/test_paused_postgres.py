@@ -86,6 +86,10 @@ def test_timeout_applies_to_a_backend_that_pauses_in_an_internal_statement(
     with monkeypatch.context() as patch, suppress(psycopg.errors.QueryCanceled):
         patch.setattr(Connection, "apply_settings", pause_and_apply_settings)
         assert executor.submit(connection.execute, "SELECT 1").result(timeout=30).fetchone() == (1,)
+    with monkeypatch.context() as patch:
+        patch.setattr(Connection, "apply_settings", pause_and_apply_settings)
+        with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
+            executor.submit(connection.execute, "SELECT pg_sleep(60)").result(timeout=30)
 
 
 @pytest.mark.parametrize("process_name", ["postmaster", "backend"])
