@@ -16,6 +16,9 @@ That did not cover a migration of six consecutive constraints with a current log
 The mirror is now widened once DDL has failed the lookups on new snapshots for 30 s, with no success in between. The lag then peaks at 89 s, the repair included,
 which is still above the promised 72 s. A shorter wait would repair after ordinary migrations again.
 
+The next tester got that repair from only two statements, with a log 33 s late or with no lookup between them. So it also takes three rejections of different
+starts of the history. Three statements that each fail a lookup, with no success in between, still count however far apart they are.
+
 **Cost:** Lookups can wait for the log's whole delay, even if an earlier snapshot followed the DDL.
 
 **Tests:** `test_one_rejection_covers_all_snapshots_that_may_precede_the_ddl`, `test_history_that_ddl_has_advanced_is_not_outrun`,

@@ -265,14 +265,15 @@ def test_history_that_ddl_has_advanced_is_not_outrun(build, error_type, is_outru
 @pytest.mark.parametrize(
     ("lookups", "is_starved"),
     [
-        pytest.param([(0, 1, True), (31, 1, True)], True, id="recurring DDL"),
-        pytest.param([(0, 1, True), (20, 1, True)], False, id="short migration"),
-        pytest.param([(0, 1, True), (31, 2, True)], False, id="retry before the log reaches the history"),
-        pytest.param([(0, 1, True), (9, 1, False), (31, 1, True)], False, id="success in between"),
+        pytest.param([(0, 1, True), (9, 2, True), (31, 3, True)], True, id="recurring DDL"),
+        pytest.param([(0, 1, True), (40, 2, True), (40, 2, True)], False, id="two statements"),
+        pytest.param([(0, 1, True), (9, 2, True), (20, 3, True)], False, id="short migration"),
+        pytest.param([(0, 1, True), (9, 2, True), (31, 11, True)], False, id="retry before the history"),
+        pytest.param([(0, 1, True), (9, 2, False), (9, 2, True), (31, 3, True)], False, id="one success"),
     ],
 )
 def test_mirror_is_widened_if_ddl_keeps_invalidating_new_snapshots(build, monkeypatch, lookups, is_starved):
-    """Each of `lookups` is at offset 1, and has its time, the history's start and whether it fails."""
+    """Each of `lookups` is at offset 10, and has its time, the history's start and whether it fails."""
 
     async def answer_lookup(message, reply_type):
         if is_altered:
@@ -287,6 +288,6 @@ def test_mirror_is_widened_if_ddl_keeps_invalidating_new_snapshots(build, monkey
         build.report_history(ERP, (1, start_offset))
         build.membership.capture_connections[ERP] = SimpleNamespace(request=answer_lookup)
         with suppress(TableAlteredError):
-            asyncio.run(build.membership.relay_lookup(LookUpRows(ERP, table, Position(1, 1), b"")))
+            asyncio.run(build.membership.relay_lookup(LookUpRows(ERP, table, Position(1, 10), b"")))
     assert len(build.controller.list_starved_mirrors(build.record, now)) == is_starved
     assert not build.controller.list_starved_mirrors(build.record, now + 1)

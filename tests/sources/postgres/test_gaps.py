@@ -294,6 +294,18 @@ def test_partition_that_was_attached_before_a_crash_is_read(tmp_path):
             assert list(replica.rows["parts"]) == [(1,)]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a new session probes the hosts")
+def test_running_session_notices_a_second_writable_host(primary, tmp_path):
+    with create_standby(primary, tmp_path / "standby") as server, Database(server.url) as promoted:
+        url = primary.url.replace(
+            f":{primary.server.port}", f":{primary.server.port},127.0.0.1:{server.port}"
+        )
+        with primary.replicate("orders", source=create_postgres_source(url)) as replica:
+            promoted.execute("SELECT pg_promote()")
+            with pytest.raises(TransientError, match="accept writes"):
+                primary.assert_replicated(replica)
+
+
 def test_former_primary_that_is_listed_first_is_not_followed(primary, tmp_path):
     with create_standby(primary, tmp_path / "standby") as server, Database(server.url) as promoted:
         url = primary.url.replace(

@@ -27,6 +27,7 @@ from crossfeed.cluster.messages import (
 )
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TableAlteredError, TransientError
+from crossfeed.model.positions import LogOffset
 from crossfeed.model.schema import TableSchema
 from crossfeed.storage.records import ShardId
 
@@ -40,6 +41,7 @@ _QUARANTINE_DURATION = 20.0
 _COMPACTOR_DEMOTION_DURATION = 300.0
 _FIRST_CONNECTION_TIMEOUT = 10.0
 _LOOKUP_STARVATION_TIMEOUT = 30.0
+_MIN_REJECTION_COUNT = 3
 _RESTART_TIMEOUT = 300.0
 _logger = logging.getLogger(__name__)
 
@@ -102,7 +104,7 @@ class Membership:
         self.lookup_failures: dict[str, tuple[float, str]] = {}
         self.alteration_times: dict[str, float] = {}
         self.starvation_times: dict[str, float] = {}
-        self._altered_since: dict[tuple[ShardId, str], float] = {}
+        self._rejection_times: dict[tuple[ShardId, str], dict[LogOffset, float]] = {}
         self.replica_loads: set[tuple[Worker, ReplicaId]] = set()
         self._unreadable_objects: dict[Connection, tuple[str, ...]] = {}
         self._standby_count = standby_count
@@ -308,7 +310,7 @@ class Membership:
             if request.page_token is None:
                 self.lookup_failures[request.table.label] = (time.monotonic(), error.message)
             raise
-        self._altered_since.pop((request.shard_id, request.table.label), None)
+        self._rejection_times.pop((request.shard_id, request.table.label), None)
         return reply
 
     def _record_alteration(self, request: LookUpRows) -> None:
@@ -316,8 +318,9 @@ class Membership:
         self.alteration_times[label] = now = time.monotonic()
         # A position before `history_start` only retries a snapshot that earlier DDL has invalidated.
         if history_start and history_start <= request.position.log_offset:
-            altered_since = self._altered_since.setdefault((request.shard_id, label), now)
-            if now - altered_since > _LOOKUP_STARVATION_TIMEOUT:
+            times = self._rejection_times.setdefault((request.shard_id, label), {})
+            times.setdefault(history_start, now)
+            if len(times) >= _MIN_REJECTION_COUNT and now - min(times.values()) > _LOOKUP_STARVATION_TIMEOUT:
                 self.starvation_times[label] = now
 
     async def relay_head_request(self, request: ReadHead) -> HeadRead:
