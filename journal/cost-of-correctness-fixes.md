@@ -22,3 +22,20 @@ Every sampled version was exact.
 
 The medians lie inside the old ranges. Against the two undisturbed runs, the fixes cost about 8% of CPU and 0.2 s at p99, and no egress.
 The cost was not split by fix. Each bug's own file has the costs that this workload does not exercise.
+
+## Commit 6882672
+
+The same method, with `--seed 72`. Every run passed its checks.
+
+| | afdb2f6 | 6882672 |
+|---|---|---|
+| Lag of orders, p50 (s) | 0.39, 0.36, 0.38 | 0.37, 0.36, 0.37 |
+| Lag of orders, p99 (s) | 1.64, 1.12, 1.78 | 1.55, 1.12, 1.82 |
+| Changes per CPU-second, without serving | 38,464, 42,140, 38,835 | 41,680, 43,439, 39,696 |
+| Capture's CPU-seconds under load | 8.5, 8.0, 8.6 | 8.3, 7.9, 8.5 |
+| The gateway's CPU-seconds under load | 37.2, 31.0, 34.0 | 32.1, 30.9, 33.2 |
+| Analysts' queries, p99 (s) | 0.66, 0.53, 0.83 | 0.84, 0.69, 0.77 |
+| Bytes from PostgreSQL per change | 253.0, 253.1, 253.0 | 253.1, 253.1, 253.0 |
+| Most queries of PostgreSQL in a second | 75, 101, 97 | 113, 113, 114 |
+
+Only the queries of PostgreSQL differ by more than the runs do, so the 8% above did not repeat.

@@ -7,3 +7,14 @@ From the independent testers and the developers. Each is a suspicion from readin
 - **PostgreSQL.** A cut of the active capture's link to its source cost 11.4 s, and once 12.4 s.
   That fits a request's timeout of 10 s.
 - **MongoDB.** On 8.2, a shard that is both added and removed during one outage.
+- **More on PostgreSQL.** Names that are swapped during a repair's checksums or an attached partition's read. Stored `writer_xids` after a failover.
+  Reordering physical clones, or URLs that differ only by user. A mistyped reordering may abandon a good checkpoint, since it skips `check_new_log`.
+- **Cluster.** Exporters and restarts from a checkpoint read skipped manifests one by one. A new coordinator prefetches 64 of 500 segment headers. A new view's
+  scan may delay other views' repair of that table. A blocked, unpublished edit may retain the log without bound. A gateway that outlives the loss of etcd.
+  A worker may be demoted when all are slow. Cuts among more than three workers.
+- **Verify.** It once ran out of memory on eight float sums of 15M rows. With its source down, `--repair --force --stall-timeout 5` still waited after 45 s.
+  A second `verify` during a repair says "no published version". Rewritten rows of keyless tables, and unreferenced rows of pre-filters.
+- **Export and upgrades.** An empty `struct_pack()` cannot be exported. A paused exporter may overwrite `_last_checkpoint`. A running copy of a pipeline may
+  delete the original's uncommitted files. A backup that is restored beside a gateway's newer saved rows. Upgrades with Sentinel, with etcd and S3, or with several URLs.
+- **Queries.** `set_config('TimeZone', ...)` beside a cast in one statement once differed from PostgreSQL. `system.main.date_sub` probably bypasses its macro.
+  A gateway's PostgreSQL that is paused during its own start. A text map that is no literal is searched for a `citext` by case.
