@@ -14,6 +14,7 @@ With all three, one run at 40,000 changes/s gave 40.6 s for the views and 49.4 s
 
 **Review:** The independent tester of these fixes called the new client weaker, because it also left a node on which only the table was unreadable.
 It now leaves a node only if an object that the pipeline never accesses is unreadable there too (`test_client_stays_on_an_endpoint_that_fails_only_for_the_table`).
+A second reviewer noted that Crossfeed's own load could still stall a node unnoticed, so leaving a node is a violation outside a fault of MinIO.
 A reader with one endpoint can still wait for the whole pause.
 
 **Wrong guess:** that the paused node held a lock on `_last_checkpoint`. That is only the first object that the client reads.

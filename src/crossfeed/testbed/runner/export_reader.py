@@ -6,10 +6,10 @@ JSON. After SIGUSR1, every read is a sample.
 
 `OPTIONS_JSON` lists the storage options of each endpoint. A MinIO node that receives no writes can block all
 its reads for as long as another node is paused. So after a failed read, the client moves to the next endpoint
-only if it also cannot read a control object that the pipeline never accesses.
+only if it also cannot read a control object that the pipeline never accesses. The `gateway_index` of a
+read is the index of its endpoint.
 """
 
-import itertools
 import json
 import signal
 import subprocess
@@ -129,10 +129,11 @@ def _can_read_control_object(url: str, options: dict[str, str]) -> bool:
 
 
 def _print_reads(url: str, endpoint_options: list[dict[str, str]], sample_interval_seconds: float) -> None:
-    options = next(options_cycle := itertools.cycle(endpoint_options))
+    endpoint_index = 0
     is_ending, sampled_at = threading.Event(), 0.0
     signal.signal(signal.SIGUSR1, lambda *_: is_ending.set())
     while True:
+        options = endpoint_options[endpoint_index]
         invoked_at, rows, contents, message = time.time(), list[PositionRow](), None, None
         try:
             is_sample = is_ending.is_set() or invoked_at - sampled_at >= sample_interval_seconds
@@ -140,10 +141,10 @@ def _print_reads(url: str, endpoint_options: list[dict[str, str]], sample_interv
         except Exception as error:  # deltalake raises the base class for a failed scan.
             message = str(error)[:500]
         sampled_at = invoked_at if contents else sampled_at
-        read = Read(FAILOVER_CLIENT, 0, invoked_at, time.time(), rows, contents, message)
+        read = Read(FAILOVER_CLIENT, endpoint_index, invoked_at, time.time(), rows, contents, message)
         print(msgspec.json.encode(read).decode(), flush=True)
         if message and len(endpoint_options) > 1 and not _can_read_control_object(url, options):
-            options = next(options_cycle)
+            endpoint_index = (endpoint_index + 1) % len(endpoint_options)
         time.sleep(_POLL_INTERVAL_SECONDS)
 
 
