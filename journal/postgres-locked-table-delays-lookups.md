@@ -5,8 +5,9 @@ waited 9.8 s, and did so again at each retry.
 
 Cause: each lookup held one of the shard's four connections for the whole lock timeout of 5 s.
 
-Fixed in part: once a table's lookup has timed out, its next ones wait 0.5 s, until one gets the lock. The other table then waited
-5.3 s at first, and 0.8 s at each retry. The first timeout stays, so that a short migration fails no version.
+Failed attempt: once a table's lookup had timed out, its next ones waited 0.5 s, until one got the lock. The other table then waited
+5.3 s at first, and 0.8 s at each retry. But the independent tester of that fix locked a table in consecutive transactions of 4.5 s. The lookup always left
+the lock's queue too early, and the lag reached 34 to 61 s instead of 11.5 s. That is worse than the old bug, so the change was undone.
 
-Cost: more frequent attempts, each on a new connection, while the table is locked.
-Test: `test_repeated_lookup_of_a_locked_table_has_a_short_lock_timeout`.
+Tests: `test_lookup_after_a_lock_timeout_still_waits_for_a_short_lock`, and the expected failure
+`test_lookups_of_a_locked_table_leave_a_connection_for_other_tables`.

@@ -1,6 +1,7 @@
 import contextlib
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pyarrow as pa
@@ -10,6 +11,7 @@ from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import TableLockedError, TransientError
 from crossfeed.model.predicates import Comparison
 from crossfeed.sources.postgres.connection import Connection
+from crossfeed.sources.postgres.lookups import _MAX_CONNECTION_COUNT
 from crossfeed.sources.postgres.snapshot_reader import SnapshotReader
 from crossfeed.testbed.proxy import Proxy
 from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
@@ -412,13 +414,33 @@ def test_constraint_that_is_dropped_as_a_lookup_commits_fails_it(orders, monkeyp
             replica.assert_lookup(replica.tables["orders"], {"amount": [1]})
 
 
-def test_repeated_lookup_of_a_locked_table_has_a_short_lock_timeout(orders, monkeypatch):
-    setting = "crossfeed.sources.postgres.lookups._LOCK_TIMEOUT_SECONDS"
-    with retain_history(orders, "orders", limits=ONE_SNAPSHOT) as replica:
-        with orders.connect() as migration:
-            migration.execute("BEGIN; LOCK orders")
-            for first_timeout in (0.1, 1000):
-                monkeypatch.setattr(setting, first_timeout)
-                with pytest.raises(TableLockedError):
-                    replica.assert_lookup(replica.tables["orders"], ALL_IDS)
-        assert replica.assert_lookup(replica.tables["orders"], ALL_IDS) == 100
+def test_lookup_after_a_lock_timeout_still_waits_for_a_short_lock(orders):
+    with retain_history(orders, "orders", limits=ONE_SNAPSHOT) as replica, orders.connect() as migration:
+        migration.execute("BEGIN; LOCK orders")
+        with pytest.raises(TableLockedError):
+            replica.assert_lookup(replica.tables["orders"], ALL_IDS)
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(migration.execute, "SELECT pg_sleep(1.5); COMMIT")
+            assert replica.assert_lookup(replica.tables["orders"], ALL_IDS) == 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lookup keeps its connection while it waits")
+def test_lookups_of_a_locked_table_leave_a_connection_for_other_tables(orders):
+    def count_waiting_lookups():
+        time.sleep(0.1)
+        return migration.execute(
+            "SELECT count(*) FROM pg_locks WHERE relation = 'orders'::regclass AND NOT granted"
+        ).fetchone()[0]
+
+    with (
+        retain_history(orders, "orders", limits=ONE_SNAPSHOT) as replica,
+        ThreadPoolExecutor(_MAX_CONNECTION_COUNT) as executor,
+        orders.connect() as migration,
+    ):
+        migration.execute("BEGIN; LOCK orders")
+        futures = [
+            executor.submit(replica.assert_lookup, replica.tables["orders"], ALL_IDS)
+            for _ in range(_MAX_CONNECTION_COUNT)
+        ]
+        while not any(future.done() for future in futures):
+            assert count_waiting_lookups() < _MAX_CONNECTION_COUNT

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.model.errors import TableAlteredError, TableLockedError, TransientError
+from crossfeed.model.errors import TableAlteredError, TransientError
 from crossfeed.model.positions import Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Page
@@ -29,8 +29,6 @@ from crossfeed.sources.postgres.snapshot_reader import (
 )
 
 _MAX_CONNECTION_COUNT = 4
-# Lookups that wait for a lock occupy the connections of all tables, so only the first ones wait for long.
-_LOCK_TIMEOUT_SECONDS, _REPEATED_LOCK_TIMEOUT_SECONDS = 5.0, 0.5
 _KEYS_PER_QUERY = 20_000
 _FIRST_PAGE_ROW_COUNT = 2_000
 _MIN_PAGE_ROW_COUNT = 500
@@ -56,7 +54,6 @@ class Lookups:
         self._generation = generation
         self._max_page_row_count = max_page_row_count
         self._page_row_counts: dict[str, float] = {}
-        self._locked_table_names: set[str] = set()
         self._connection_slots = threading.Semaphore(_MAX_CONNECTION_COUNT)
 
     def look_up_rows(self, table: TableSchema, keys: pa.Table, position: Position) -> pa.Table:
@@ -109,15 +106,9 @@ class Lookups:
                 if compensation.changes.truncate:
                     yield connection, None, compensation
                     return
-                is_locked = table.name in self._locked_table_names
-                lock_timeout = _REPEATED_LOCK_TIMEOUT_SECONDS if is_locked else _LOCK_TIMEOUT_SECONDS
-                reader = SnapshotReader(connection, snapshot.name, self._schema.catalog, table, lock_timeout)
-                self._locked_table_names.discard(table.name)
+                reader = SnapshotReader(connection, snapshot.name, self._schema.catalog, table)
                 yield connection, reader, compensation
                 reader.end_transaction()
-        except TableLockedError:
-            self._locked_table_names.add(table.name)
-            raise
         except SnapshotEndedError:
             snapshot.holder.is_open = False
             raise self._build_history_error(position) from None

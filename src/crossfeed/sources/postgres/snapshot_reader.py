@@ -105,12 +105,7 @@ class SnapshotReader:
     """Begins a transaction on `connection`, which `end_transaction` ends. `catalog` describes `table`."""
 
     def __init__(
-        self,
-        connection: Connection,
-        snapshot_name: str,
-        catalog: Catalog,
-        table: TableSchema,
-        lock_timeout: float,
+        self, connection: Connection, snapshot_name: str, catalog: Catalog, table: TableSchema
     ) -> None:
         self._connection = connection
         self._catalog = catalog
@@ -121,7 +116,7 @@ class SnapshotReader:
         self._quoted_table = ("" if is_partitioned else "ONLY ") + quote_table_name(table.name)
         columns = ", ".join(quote_identifier(column.name) for column in table.value_columns)
         self._selection = f"SELECT {columns} FROM {self._quoted_table}"
-        oids = self._import_snapshot(snapshot_name, lock_timeout)
+        oids = self._import_snapshot(snapshot_name)
         self._oid_list = ", ".join(map(str, oids))
         self._scope = format_oid_condition(oids) if is_partitioned else "true"
         predicate = format_predicate(connection, table, self._decoder.column_types)
@@ -208,7 +203,7 @@ class SnapshotReader:
         columns = enumerate(self._table.value_columns)
         return self._decoder.decode({column.name: read_column(result, index) for index, column in columns})
 
-    def _import_snapshot(self, snapshot_name: str, lock_timeout: float) -> list[int]:
+    def _import_snapshot(self, snapshot_name: str) -> list[int]:
         """Return the OIDs of the table and of its partitions in the snapshot."""
         label, table = self._connection.context.label, self._catalog.tables[self._table.name]
         columns = [table.columns[column.name] for column in self._table.value_columns]
@@ -220,7 +215,6 @@ class SnapshotReader:
             *_, described, _, relations = self._connection.fetch_results(
                 "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "
                 f"SET TRANSACTION SNAPSHOT '{snapshot_name}'; "
-                f"SET LOCAL lock_timeout = '{lock_timeout}s'; "
                 f"SET LOCAL statement_timeout = '{_TIMEOUT_SECONDS}s'; "
                 f"SET LOCAL idle_in_transaction_session_timeout = '{_TIMEOUT_SECONDS}s'; "
                 "SET LOCAL constraint_exclusion = off; "  # A CHECK can be newer than the snapshot.
