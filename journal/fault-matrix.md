@@ -1,8 +1,7 @@
 # The fault matrix after the correctness fixes
 
 docs/fault-tests.md has the steady phase at commit a1ce0f0: 92 of 93 faults kept their limit, and all 157 sampled versions and 74 of the export were exact.
-The machine had no idle core for much of that time, so the runs had a raised scheduling priority. The phases `backfill` and `compaction`, and
-`--access prefilter`, were not repeated.
+The machine had no idle core for much of that time, so the runs had a raised scheduling priority.
 
 The runs found [a coordinator that never returned to standby](deposed-coordinator-ignores-cancellation.md), and several causes of
 [LIMIT-6](limit-6-worker-on-a-slow-link.md).
@@ -14,7 +13,27 @@ the checker's own Delta Lake client got no answer for 80 s. The views' lag was 4
 
 One run at 2877958 failed `freshness`, with 86.8 s against 5, and no other check. Versions kept up, with a reported lag of at most 9.4 s, but the checker's
 reads queued behind the analysts', whose median was 23 s on gateways that used 1.6 cores each. Another fault run shared the machine for nine of its
-thirteen minutes, but the queue also grew afterwards. It has not been compared with afdb2f6, so it may be a regression.
+thirteen minutes, but the queue also grew afterwards.
+
+| Commit | The machine's load average | Lag of orders, median and maximum (s) | Result |
+|---|---|---|---|
+| 67e67a2 | 33 to 140 | 0.48, 7.2 | Failed `freshness` |
+| afdb2f6 | about 120 | 1.77, 31.6 | Failed `freshness` and `staleness` |
+| bc7f413 | about 15 | 0.45, 4.3 | Passed |
+
+No fix lies behind the pass: only the other work on the machine had ended. Side by side with 150 clients, afdb2f6 and 67e67a2 answered 9.6 and 10.2, 9.7 and 9.4,
+and 12.6 and 12.1 queries a second, so it is no regression. A query hands the interpreter's lock over hundreds of times, and on saturated cores each handover
+waits. A gateway then falls below the scenario's 10 queries a second. The 86.8 s were a period in which no read met the client's timeout of 2 s.
+
+## Other phases
+
+At 67e67a2, with the matrix's options, a load average of up to 130, and a random 32 of the 63 faults of the first seven kinds each. Every sample was exact.
+The other 31, and the phase `backfill`, were not repeated.
+
+| Run | Misses of the limit of 10 s |
+|---|---|
+| `--phase compaction` | `drop-sent:capture-erp` 12.0 s. Every process's writes to MinIO had stalled from 6 s before the fault, probably on the shared disk |
+| `--access prefilter` | `partition:capture-erp` 70.6 s, which was [a bug](postponed-lookups-after-a-takeover.md). `kill` and `empty-disk` of that capture 11.1 and 11.3 s, `partition:coordinator` 11.6 s, `drop-sent:worker` and `drop-received:exporter` 10.5 s. The lag reached 8.0 s with no fault |
 
 ## The matrix of release 0.1.0
 
