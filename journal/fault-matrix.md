@@ -35,6 +35,25 @@ The other 31, and the phase `backfill`, were not repeated.
 | `--phase compaction` | `drop-sent:capture-erp` 12.0 s. Every process's writes to MinIO had stalled from 6 s before the fault, probably on the shared disk |
 | `--access prefilter` | `partition:capture-erp` 70.6 s, which was [a bug](postponed-lookups-after-a-takeover.md). `kill` and `empty-disk` of that capture 11.1 and 11.3 s, `partition:coordinator` 11.6 s, `drop-sent:worker` and `drop-received:exporter` 10.5 s. The lag reached 8.0 s with no fault |
 
+## 35 faults on one machine
+
+Run B of [the audit](audit.md) at 099482e, with kills for its power losses, and further kills, pauses and partitions for its wrong clocks:
+
+```sh
+crossfeed fault-test --workers 6 --query-shards 2 --export --extra-views --duration 15 --orders 4000000 --shipments \
+    1200000 --order-rate 40000 --shipment-rate 2000 --analysts 100 --mix fair --seed 35 kill:worker \
+    partition:capture-warehouse pause:coordinator:30 kill:gateway drop-sent:worker kill:etcd kill:query \
+    drop-received:coordinator pause:minio:30 kill:capture-erp kill:everything:5 pause:worker:30 partition:gateway \
+    kill:exporter kill:third-of-workers drop-sent:minio partition:query kill:coordinator drop-received:capture-tms \
+    pause:gateway:30 pause:query:30 cut:erp:65 partition:etcd kill:compactor partition:exporter \
+    partition:third-of-workers drop-sent:query pause:capture-erp:30 partition:coordinator pause:exporter:30 \
+    pause:minio:75 kill:capture-crm drop-received:query partition:worker kill:everything:5
+```
+
+It failed with one violation. The views kept every limit at 41,976 changes/s: at most 7.8 s for one Crossfeed node, and 20.4 s after the cut of PostgreSQL.
+All 73 sampled versions and 35 of the export were exact. But after the last restart, at 14 million rows, the export lagged by 67.4 s against 60. MinIO refused
+the new exporter's first commit with HTTP 503, and the next success came 39 s later. That time has not been analyzed, and there is no test for it yet.
+
 ## The matrix of release 0.1.0
 
 The whole cluster ran on one 8-core machine, and the sources and their load on a second:
