@@ -19,8 +19,9 @@ from crossfeed.installation import binaries
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.serving.sql.postgres import programs
 from crossfeed.serving.sql.postgres.connection import ConnectionLostError
+from crossfeed.serving.sql.postgres.data_directory import create_data_directory
 from crossfeed.serving.sql.postgres.server import PostgresServer
-from tests.serving.gateway import fetch_count
+from tests.serving.gateway import fetch_count, load_view
 from tests.waiting import wait_until
 
 
@@ -152,44 +153,79 @@ def test_damaged_catalog_changes_no_answer(postgres_gateway, damage, caplog, mon
     monkeypatch.setattr("crossfeed.serving.sql.postgres.server._FILE_CHECK_INTERVAL_SECONDS", 0)
     postgres_gateway.connect().close()  # The server has started.
     directory = postgres_gateway.database.cache_directory / "postgres"
-    [path] = directory.glob("base/*/2617")  # pg_operator, of which no page has been read yet.
-    data = path.read_bytes()
+    [path] = directory.glob("base/*/2617")  # pg_operator
     if damage == "delete":
         shutil.rmtree(directory / "base")
+    elif damage == "truncate":
+        os.truncate(path, 8192)
     else:
-        path.write_bytes(
-            data.replace(b">" + bytes(63), b"<" + bytes(63)) if damage == "flip" else data[:8192]
-        )
+        flip_operator_names(directory)
     with postgres_gateway.connect() as connection:
         assert connection.execute("SELECT count(*) FROM freight WHERE order_id > 899").fetchone() == (100,)
-    assert "discarding the data directory" in caplog.text
+    assert ("discarding the data directory" in caplog.text) == (damage != "flip")  # No page is read again.
 
 
-@pytest.mark.parametrize(
-    "is_checked",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check is periodic")
-        ),
-    ],
-)
-def test_directory_with_a_zeroed_page_is_replaced(tmp_path, monkeypatch, is_checked):
-    monkeypatch.setattr("crossfeed.serving.sql.postgres.server._PAGE_CHECK_INTERVAL_SECONDS", 0.05)
-    if not is_checked:
-        monkeypatch.setattr(PostgresServer, "_check_pages", lambda *_: None)
+def zero_cast_page(directory):
+    [path] = directory.glob("base/*/2605")  # pg_cast. Without this page, `true::text` gives "t".
+    with path.open("r+b") as file:
+        file.seek(8192)
+        file.write(bytes(8192))
+
+
+def flip_operator_names(directory):
+    [path] = directory.glob("base/*/2617")
+    path.write_bytes(path.read_bytes().replace(b">" + bytes(63), b"<" + bytes(63)))
+
+
+@pytest.mark.parametrize("damage_directory", [zero_cast_page, flip_operator_names])
+@pytest.mark.parametrize("is_running", [True, False])
+def test_damaged_page_is_never_used(tmp_path, monkeypatch, damage_directory, is_running):
+    def create_damaged_directory(directory, program_directory):
+        monkeypatch.undo()
+        create_data_directory(directory, program_directory)
+        damage_directory(directory)
+
     server = PostgresServer(tmp_path / "postgres")
     try:
-        assert server.ensure_running() == 1
-        [path] = server.directory.glob("base/*/2605")  # pg_cast. Without its row, the cast below gives "t".
-        with path.open("r+b") as file:
-            file.seek(8192)
-            file.write(bytes(8192))
-        wait_until(lambda: server.ensure_running() == 1 + is_checked)
+        if is_running:
+            server.ensure_running()
+            damage_directory(server.directory)
+        else:
+            monkeypatch.setattr(
+                f"{PostgresServer.__module__}.create_data_directory", create_damaged_directory
+            )
+            assert server.ensure_running() == 2
         with server.borrow_connection("analyst", {}) as connection:
-            assert connection.fetch_rows("SELECT true::text") == [["true"]]
+            assert connection.fetch_rows("SELECT true::text, 2 > 1") == [["true", "t"]]
     finally:
         server.stop()
+
+
+@pytest.mark.parametrize("pattern", ["base/*/[0-9]*", "global/[0-9]*", "pg_xact/*", "**/pg_internal.init"])
+def test_zeroed_files_change_no_definition_of_a_view(postgres_gateway, pattern):
+    sql = (
+        "SELECT attname FROM pg_attribute WHERE attrelid::int + 0 = 'freight'::regclass::int ORDER BY attnum"
+    )
+    with postgres_gateway.connect() as connection:
+        assert fetch_count(connection) == 1000
+        [server] = postgres_gateway.context.analyzers.list_servers()
+        with server.connect_as_owner() as owner:
+            owner.run_script("CHECKPOINT")
+        for path in server.directory.glob(pattern):
+            with path.open("r+b") as file:
+                file.write(bytes(path.stat().st_size))
+        with server.connect("crossfeed") as new_backend:
+            assert new_backend.execute(sql).fetchall() == [("order_id",), ("amount",), ("tier",), ("day",)]
+        assert connection.execute("SELECT min((order_id >= 0)::text) FROM freight").fetchone() == ("true",)
+
+
+def test_catalog_that_outgrows_the_shared_buffers_is_created_again(postgres_gateway, monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.sql.postgres.analyzer._MAX_CATALOG_BYTES", 0)
+    with postgres_gateway.connect() as connection:
+        assert fetch_count(connection) == 1000
+        load_view(postgres_gateway.database, "other", "SELECT 7 AS id")
+        assert connection.execute("TABLE other").fetchall() == [(7,)]
+    assert [server.start_count for server in postgres_gateway.context.analyzers.list_servers()] == [2]
 
 
 def test_server_runs_in_memory_while_the_disk_is_full(tmp_path, monkeypatch):

@@ -28,13 +28,14 @@ from crossfeed.serving.sql.analysis.node_text import find_table_oids
 from crossfeed.serving.sql.commands import build_read_only_error
 from crossfeed.serving.sql.postgres.connection import Connection, ConnectionLostError
 from crossfeed.serving.sql.postgres.relations import Definition, Relation, build_definitions
-from crossfeed.serving.sql.postgres.server import PostgresServer, translate_server_errors
+from crossfeed.serving.sql.postgres.server import SHARED_BUFFER_BYTES, PostgresServer, translate_server_errors
 from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.wire.pg_types import PgType, ResultColumn
 from crossfeed.serving.wire.startup import DEFAULT_USER_NAME
 
 _SLOT_COUNT = 8
 _CACHE_BYTES = 32 * 2**20
+_MAX_CATALOG_BYTES = SHARED_BUFFER_BYTES * 3 // 4
 _RESTART_TIMEOUT_SECONDS = 10.0
 _TREE_SETTINGS = {"debug_print_parse": "on", "debug_pretty_print": "off", "client_min_messages": "log"}
 _WRITE_PATTERN = re.compile(r":(commandType\s+[^1\s]|hasForUpdate\s+true)")
@@ -176,6 +177,8 @@ class Analyzer:
             self._declaration = None
             try:
                 with self.server.connect_as_owner() as owner:
+                    if previous and _measure_catalog(owner) > _MAX_CATALOG_BYTES:
+                        raise ConnectionLostError  # Its dead rows would evict pages from the shared buffers.
                     oids = _replace_definitions(owner, previous.oids if previous else {}, relations)
                 if self.server.start_count != start_count:
                     raise ConnectionLostError
@@ -231,6 +234,10 @@ class Analyzers:
 def _describe_column(description: PGresult, index: int, catalog: Catalog) -> ResultColumn:
     name = (description.fname(index) or b"").decode()
     return ResultColumn(name, catalog.get_type(description.ftype(index)), description.fmod(index))
+
+
+def _measure_catalog(owner: Connection) -> int:
+    return int(owner.fetch_rows("SELECT pg_database_size('crossfeed')")[0][0] or 0)
 
 
 def _replace_definitions(

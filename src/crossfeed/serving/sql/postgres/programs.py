@@ -19,7 +19,7 @@ MAJOR_VERSION = "18"
 
 _SYSTEM_DIRECTORIES = (f"/usr/lib/postgresql/{MAJOR_VERSION}/bin", f"/usr/pgsql-{MAJOR_VERSION}/bin")
 INSTALLATION_HINT = (
-    f"Install the PostgreSQL {MAJOR_VERSION} server with its citext extension (postgresql-{MAJOR_VERSION} on "
+    f"Install the PostgreSQL {MAJOR_VERSION} server with its contrib modules (postgresql-{MAJOR_VERSION} on "
     "Debian), and set gateway.postgres_directory if `postgres` is not on PATH. Or let this machine reach "
     "conda.anaconda.org once."
 )

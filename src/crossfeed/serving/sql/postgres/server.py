@@ -3,6 +3,10 @@
 The server listens only on a socket inside its data directory, which no other user can enter. It holds nothing
 that must survive, so it starts again from a new data directory after a crash, a failed page checksum or a
 failed write. It cannot run without writing, so on a full disk that directory is in shared memory.
+
+A page of zeros passes PostgreSQL's checksum, and reads as empty. So every page is loaded into the shared
+buffers at the start, and the files are checked after that. A page that is added later begins in a buffer.
+PostgreSQL evicts none while a buffer is free, so it never reads a page from the disk again.
 """
 
 import errno
@@ -34,12 +38,17 @@ from crossfeed.serving.sql.postgres.data_directory import (
     has_free_space,
     remove_data_directories,
 )
-from crossfeed.serving.sql.postgres.programs import locate_programs, read_version, spawn_program
+from crossfeed.serving.sql.postgres.programs import (
+    INSTALLATION_HINT,
+    locate_programs,
+    read_version,
+    spawn_program,
+)
 
+SHARED_BUFFER_BYTES = 128 * 2**20  # Only the buffers in use take memory.
 _MAX_IDLE_CONNECTION_COUNT = 16
 _POLL_INTERVAL_SECONDS = 0.005
 _FILE_CHECK_INTERVAL_SECONDS, _FILE_CHECK_SECONDS = 1.0, 0.02
-_PAGE_CHECK_INTERVAL_SECONDS = 5.0
 _SLOW_CONNECT_SECONDS = 1.0
 _SETTINGS = {
     "listen_addresses": "",
@@ -53,7 +62,8 @@ _SETTINGS = {
     "client_connection_check_interval": "1s",
     "deadlock_timeout": "50ms",
     "temp_file_limit": "1GB",
-    "shared_buffers": "16MB",
+    "shared_buffers": f"{SHARED_BUFFER_BYTES}B",
+    "huge_pages": "off",
     "timezone": "UTC",
     "jit": "off",
     # Neither the log nor `pg_stat_activity` shows clients' queries.
@@ -68,6 +78,10 @@ _SETTINGS = {
     "max_wal_senders": 0,
     "wal_level": "minimal",
 }
+_LOAD_PAGES_SQL = """
+    BEGIN; CREATE EXTENSION pg_prewarm SCHEMA pg_catalog;
+    SELECT sum(pg_prewarm(oid)) FROM pg_class WHERE pg_relation_filenode(oid) IS NOT NULL; ROLLBACK
+"""
 
 _logger = logging.getLogger(__name__)
 
@@ -166,16 +180,13 @@ class PostgresServer:
     @contextmanager
     def connect_as_owner(self) -> Iterator[Connection]:
         """Yield a superuser's connection, which must never get a client's SQL."""
-        with self._use_server():
-            options = "-c default_transaction_read_only=off"
-            with self._open_connection(OWNER_ROLE, options) as connection:
-                try:
-                    with self._track_connection(owner := Connection(connection, OWNER_ROLE)):
-                        yield owner
-                except SqlError as error:
-                    if error.state == SqlState.DISK_FULL:
-                        raise DataDirectoryError(error.message) from None
-                    raise
+        with self._use_server(), self._open_owner_connection() as owner:
+            try:
+                yield owner
+            except SqlError as error:
+                if error.state == SqlState.DISK_FULL:
+                    raise DataDirectoryError(error.message) from None
+                raise
 
     @contextmanager
     def borrow_connection(self, user_name: str, settings: Mapping[str, str]) -> Iterator[Connection]:
@@ -189,6 +200,14 @@ class PostgresServer:
                     yield connection
             finally:
                 self._return_connection(connection, start_count)
+
+    @contextmanager
+    def _open_owner_connection(self) -> Iterator[Connection]:
+        with (
+            self._open_connection(OWNER_ROLE, "-c default_transaction_read_only=off") as connection,
+            self._track_connection(owner := Connection(connection, OWNER_ROLE)),
+        ):
+            yield owner
 
     @contextmanager
     def _track_connection(self, connection: Connection) -> Iterator[None]:
@@ -205,15 +224,6 @@ class PostgresServer:
             self._discard_directory(f"{path} is truncated or missing")
         slowdown = max((time.monotonic() - started_at) / _FILE_CHECK_SECONDS, 1)
         self._next_file_check_at = started_at + slowdown * _FILE_CHECK_INTERVAL_SECONDS
-
-    def _check_pages(self, process: subprocess.Popen[bytes], programs: Path) -> None:
-        """Run until `process` is stopped. Reading every file under the lock would hold up queries."""
-        while self._process is process:
-            if path := find_zeroed_file(self._data_directory, programs):
-                with self._lock:
-                    if self._process is process:
-                        self._discard_directory(f"{path} has a page of zeros")
-            time.sleep(_PAGE_CHECK_INTERVAL_SECONDS)
 
     def _discard_directory(self, cause: str) -> None:
         _logger.error("discarding the data directory %s: %s", self._data_directory, cause)
@@ -311,7 +321,7 @@ class PostgresServer:
                 "Free space in storage.local_directory.",
             ) from None
 
-    def _start_in_directory(self, directory: Path, programs: Path) -> None:
+    def _start_in_directory(self, directory: Path, programs: Path, is_retry: bool = False) -> None:
         create_data_directory(directory, programs)
         self._data_directory = directory
         options = [f"--{name}={value}" for name, value in _SETTINGS.items()]
@@ -335,7 +345,20 @@ class PostgresServer:
                 self.stop()
                 raise ConfigError(f"{programs / 'postgres'} did not start: {output[-500:]}")
             time.sleep(_POLL_INTERVAL_SECONDS)
-        threading.Thread(target=self._check_pages, args=[self._process, programs], daemon=True).start()
+        try:
+            self._load_pages(programs)
+        except SqlError as error:
+            self._discard_directory(cause := error.detail or error.message)
+            if is_retry:
+                hint = None if isinstance(error, ConnectionLostError) else INSTALLATION_HINT
+                raise ConfigError(f"PostgreSQL cannot load {directory}: {cause}", hint) from None
+            self._start_in_directory(directory, programs, is_retry=True)
+
+    def _load_pages(self, programs: Path) -> None:
+        with translate_server_errors(), self._open_owner_connection() as owner:
+            owner.run_script(_LOAD_PAGES_SQL)
+        if path := find_zeroed_file(self._data_directory, programs):
+            raise DataDirectoryError(f"{path} has a page of zeros")
 
 
 def _resume_process_tree(process: subprocess.Popen[bytes]) -> None:
