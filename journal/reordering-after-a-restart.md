@@ -12,7 +12,14 @@ has taken over its URL. Only shards without a log wait, and only for shards with
 
 **Rejected:** Comparing the database ids or the URLs alone. Clones share the id, and two nodes can each reach their own shard as `localhost`.
 
-**Limits:** A store without slots has only the URL as evidence. So a restarted Valkey or MongoDB replica set whose URL is both edited and moved, or moved to a new index, is not
-recognized while its previous capture is paused. That is an expected failure.
+**Stores without slots:** A restarted Valkey server whose URL was both edited and moved still had its rows twice, since nothing identifies the server. So the wait no longer
+needs a proof that it is the same one. Each record has digests of all URLs of its file. A new log waits for a shard whose URL has changed, and whose record still has
+a URL that this shard's file had before the edit. That common URL shows that the nodes share a file, which rules out local URLs.
+The digests are stored at a session's first checkpoint, because a session in another MongoDB replica set of the same name can open before it finds its gap.
 
-**Test:** `test_new_log_waits_until_the_previous_reader_has_abandoned_its_own`
+**Cost:** If several shards move to other servers, or one moves while another is appended, their new logs start once all of their captures have the edited file.
+A record grows by 5 bytes for each shard.
+
+**Limits:** Nodes whose files have no URL in common before the edit still have only the locations.
+
+**Tests:** `test_new_log_waits_until_the_previous_reader_has_abandoned_its_own`, `test_new_log_does_not_wait_for_a_node_with_a_local_url`

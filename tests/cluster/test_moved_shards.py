@@ -5,8 +5,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from crossfeed.cluster.capture.identity import store_database_id, verify_identity
+from crossfeed.cluster.capture.identity import compute_url_digests, store_database_id, verify_identity
 from crossfeed.cluster.capture.retention import abandon_log
+from crossfeed.config.definitions import UNKNOWN_URL
 from crossfeed.model.errors import TransientError
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.sources.identity import SourceIdentity
@@ -22,7 +23,20 @@ def create_source(urls, shard, database_id, shards_with_logs=()):
         context=SimpleNamespace(config=config, source_name="erp", shard=shard, url=urls[shard], label="erp"),
         fetch_identity=lambda *arguments: SourceIdentity(frozenset(["after the restart"]), database_id),
         list_shards_with_logs=lambda: shards_with_logs,
+        has_replication_slots=bool(database_id),
     )
+
+
+def record_session(source, record):
+    store_database_id(source, source.fetch_identity().database_id, record)
+    record.write(replace(record.value, url_digests=compute_url_digests(source)))
+
+
+def create_records(metadata):
+    empty = CaptureRecord(1, Stream("log"), Stream("state"))
+    return [
+        OwnedRecord.acquire(metadata, ShardId("erp", n).key, CaptureRecord, lambda _: empty) for n in (0, 1)
+    ]
 
 
 @pytest.mark.parametrize(
@@ -32,26 +46,20 @@ def create_source(urls, shard, database_id, shards_with_logs=()):
         pytest.param("ab", create_source("BA", 1, "id", [0]), True, id="swapped and edited"),
         pytest.param("a", create_source("ba", 1, "id", [0]), True, id="inserted before"),
         pytest.param(
-            "ab",
-            create_source("BA", 1, ""),
-            True,
-            id="swapped and edited in a store without slots",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="nothing identifies the server"
-            ),
+            "ab", create_source("BA", 1, ""), True, id="swapped and edited in a store without slots"
         ),
+        pytest.param("a", create_source("ba", 1, ""), True, id="inserted before in a store without slots"),
+        pytest.param("ab", create_source("aB", 1, ""), False, id="only this shard's URL is edited"),
+        pytest.param("ab", create_source("AB", 1, "id"), False, id="the database has no other shard's slot"),
         pytest.param("a", create_source("ab", 1, "id", [0]), False, id="clone with a copy of the slot"),
         pytest.param("a", create_source("ba", 1, "id"), False, id="each node has a local URL for its shard"),
     ],
 )
 def test_new_log_waits_until_the_previous_reader_has_abandoned_its_own(tmp_path, old_urls, source, must_wait):
     metadata, database_id = SqliteMetadataStore(tmp_path / "metadata"), source.fetch_identity().database_id
-    empty = CaptureRecord(1, Stream("log"), Stream("state"))
-    records = [
-        OwnedRecord.acquire(metadata, ShardId("erp", n).key, CaptureRecord, lambda _: empty) for n in (0, 1)
-    ]
+    records = create_records(metadata)
     for shard in range(len(old_urls)):
-        store_database_id(create_source(old_urls, shard, database_id), database_id, records[shard])
+        record_session(create_source(old_urls, shard, database_id), records[shard])
     records[0].write(
         replace(records[0].value, checkpoint=Checkpoint(Position(1, 1)), locations=frozenset("a"))
     )
@@ -60,3 +68,23 @@ def test_new_log_waits_until_the_previous_reader_has_abandoned_its_own(tmp_path,
             verify_identity(source, [], records[1], metadata)
         records[0].write(abandon_log(records[0].value, "the URL has moved"))
     assert verify_identity(source, [], records[1], metadata) == database_id
+
+
+@pytest.mark.parametrize(
+    ("other_urls", "previous_urls", "urls"),
+    [
+        pytest.param("lb", "", "al", id="first start"),
+        pytest.param("lb", "al", "al", id="gap"),
+        pytest.param("lb", "al", "aL", id="edited"),
+        pytest.param("lb", "ab", "ab", id="gap, and only the other node has a local URL"),
+        pytest.param(["l", UNKNOWN_URL], "", "al", id="appended, and the other file lacks it"),
+    ],
+)
+def test_new_log_does_not_wait_for_a_node_with_a_local_url(tmp_path, other_urls, previous_urls, urls):
+    metadata = SqliteMetadataStore(tmp_path / "metadata")
+    other, own = create_records(metadata)
+    record_session(create_source(other_urls, 0, ""), other)
+    other.write(replace(other.value, checkpoint=Checkpoint(Position(1, 1)), locations=frozenset("a")))
+    if previous_urls:
+        record_session(create_source(previous_urls, 1, ""), own)
+    assert verify_identity(create_source(urls, 1, ""), [], own, metadata) == ""

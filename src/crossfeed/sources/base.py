@@ -328,9 +328,11 @@ class Source(ABC, Generic[ConfigT]):
 
     Attributes:
         logs_every_write: False if the log has only the net changes between checkpoints.
+        has_replication_slots: Whether `list_shards_with_logs` shows every shard that reads the database.
     """
 
     logs_every_write = False
+    has_replication_slots = False
 
     def __init__(self, context: ShardContext[ConfigT]) -> None:
         self.context = context

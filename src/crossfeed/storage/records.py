@@ -415,6 +415,7 @@ class CaptureRecord(msgspec.Struct, frozen=True):
         locations: The `SourceIdentity.locations` to which the URL led at the last start of a session.
         database_id: The `SourceIdentity.database_id` of the last session that opened.
         url_digest: Of that session's URL, without its credentials.
+        url_digests: Short ones of the URLs of all shards, in the last session that reached a checkpoint.
     """
 
     writer: int
@@ -432,6 +433,7 @@ class CaptureRecord(msgspec.Struct, frozen=True):
     locations: frozenset[str] = frozenset()
     database_id: str = ""
     url_digest: str = ""
+    url_digests: tuple[int, ...] = ()
 
     def find_backfill(self, build: int, table_name: str, repair_number: int = 0) -> Backfill | None:
         return next((item for item in self.backfills if item.matches(build, table_name, repair_number)), None)

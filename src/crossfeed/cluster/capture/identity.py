@@ -9,9 +9,11 @@ rows, at least the later one therefore sees the other, and captures nothing.
 A capture whose database may now be another's abandons its log before it replaces its locations. Its views
 then wait for its repair, and cannot publish the other shard's copy of the rows beside its own. Locations
 change when a server restarts, so a new log also waits for a shard whose URL or slot shows that it was here.
+In a store without slots, it waits for every shard that may have been: one that lacks the same edit of URLs.
 """
 
 import hashlib
+import itertools
 import logging
 import re
 from collections.abc import Callable, Sequence
@@ -78,6 +80,12 @@ def is_url_edited(url: str, record: CaptureRecord) -> bool:
     return record.checkpoint is not None and record.url_digest not in ("", _digest_url(url))
 
 
+def compute_url_digests(source: Source) -> tuple[int, ...]:
+    """Return the `CaptureRecord.url_digests` of a session of `source`. A store with slots needs none."""
+    urls = () if source.has_replication_slots else source.context.config.urls
+    return tuple(int(_digest_url(url)[:8], 16) for url in urls)
+
+
 def create_previous_source(source: Source, record: CaptureRecord) -> Source | None:
     """Return `source` with the URL of its last session, if that has moved to another shard."""
     url = find_previous_url(source, record)
@@ -139,15 +147,17 @@ def _check_other_shards(
     source: Source, identity: SourceIdentity, record: CaptureRecord, metadata: MetadataStore
 ) -> None:
     def is_previous_reader(shard: int, other: CaptureRecord) -> bool:
+        if other.database_id != identity.database_id:
+            return False
+        if _lacks_url_edit(source, record, shard, other):
+            return True
         # In the files of two nodes, the same URL can lead to different databases.
         has_taken_url = other.url_digest == _digest_url(source.context.url) and record.url_digest not in (
             "",
             other.url_digest,
         )
-        return (
-            is_url_edited(source.context.config.urls[shard], other)
-            and other.database_id == identity.database_id
-            and (has_taken_url or shard in source.list_shards_with_logs())
+        return is_url_edited(source.context.config.urls[shard], other) and (
+            has_taken_url or shard in source.list_shards_with_logs()
         )
 
     name, own_shard = source.context.source_name, source.context.shard
@@ -161,10 +171,22 @@ def _check_other_shards(
                 raise TransientError(error.message, error.hint) from None
             if record.checkpoint is None and is_previous_reader(shard, other):
                 raise TransientError(
-                    f"{source.context.label} has the previous database of shard {shard}, whose capture has "
-                    "not yet adopted its new URL",
+                    f"{source.context.label} may have the previous database of shard {shard}, whose capture "
+                    "has not yet adopted its new URL",
                     "Run that capture with the same file.",
                 )
+
+
+def _lacks_url_edit(source: Source, record: CaptureRecord, shard: int, other: CaptureRecord) -> bool:
+    """Return whether the log in `other` predates an edit of the URLs that has moved its `shard`.
+
+    Two nodes can have different URLs for good. So `other` must also have one that was in `record` too.
+    """
+    digests = compute_url_digests(source)
+    if not (other.checkpoint and other.url_digests) or other.url_digests[shard] == digests[shard]:
+        return False
+    versions = itertools.zip_longest(other.url_digests, record.url_digests, digests)
+    return any(other_digest == previous != current for other_digest, previous, current in versions)
 
 
 def _digest_url(url: str) -> str:

@@ -23,6 +23,7 @@ from crossfeed.cluster.capture.backfill import (
     store_remaining_chunks,
 )
 from crossfeed.cluster.capture.counters import CaptureTotals, MeteredObjectStore
+from crossfeed.cluster.capture.identity import compute_url_digests
 from crossfeed.cluster.capture.retention import (
     BackfillRequest,
     abandon_log,
@@ -222,6 +223,7 @@ class CaptureSession:
         if not self._has_checkpoint:
             self.requests = [item for item in self.requests if item.table.name not in record.table_errors]
             record = add_backfills(record, self._shard_id, self.requests)
+            record = replace(record, url_digests=compute_url_digests(self._source))
         return self._advance_backfills(release_consumed(record, views, self._shard_id), offset, views)
 
     def _store_batch(self, batch: LogBatch, segment_name: str | None, record: CaptureRecord) -> None:

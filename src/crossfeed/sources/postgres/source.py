@@ -30,6 +30,7 @@ class PostgresSource(Source[PostgresConfig]):
     """One PostgreSQL database, captured through a publication and a logical replication slot."""
 
     logs_every_write = True
+    has_replication_slots = True
     history_limits = HistoryLimits()
 
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
