@@ -5,23 +5,45 @@ import time
 
 from crossfeed.cli.main import main
 
+MIN_LOST_CHANGE_COUNT = 100  # A quarter of a second of the default load.
+
 
 def plant_early_acknowledgement():
     """Capture releases the source's log before the batch is stored, and does not notice the gap later."""
-    from crossfeed.cluster.capture.role import _ActiveCapture
     from crossfeed.cluster.capture.session import CaptureSession
     from crossfeed.sources.postgres import slot
+    from crossfeed.sources.postgres.session import PostgresSession
+    from crossfeed.storage.object_store import ObjectStoreError
 
-    store_batch = CaptureSession._store_batch
+    store_batch, capture_batch = CaptureSession._store_batch, CaptureSession.capture_batch
 
     def acknowledge_then_store(self, batch, *arguments):
         if batch.checkpoint:
             self.source_session.acknowledge(batch.checkpoint)
         return store_batch(self, batch, *arguments)
 
+    def acknowledge_during_outage(self, duration, views):
+        try:
+            capture_batch(self, duration, views)
+        except ObjectStoreError:
+            # An outage fails only one batch, which may have no change that reaches a view.
+            change_count = 0
+            while isinstance(self.source_session, PostgresSession) and change_count < MIN_LOST_CHANGE_COUNT:
+                batch = self.source_session.read_log(duration)
+                if batch.checkpoint:
+                    self.source_session.acknowledge(batch.checkpoint)
+                    change_count += sum(map(len, batch.changes.values()))
+                    wait_until_confirmed(self.source_session, batch.checkpoint.position.offset)
+            raise
+
+    def wait_until_confirmed(session, lsn):
+        query = "SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn - '0/0' >= %s"
+        with session._pool.acquire() as connection:
+            while not connection.query(query, [lsn]):
+                time.sleep(0.01)
+
     CaptureSession._store_batch = acknowledge_then_store
-    # Otherwise an outage fails only one batch, whose early acknowledgement may lose nothing.
-    _ActiveCapture._wait_for_store = lambda self: None
+    CaptureSession.capture_batch = acknowledge_during_outage
     slot.check_slot = lambda connection, lsn: lsn
 
 
