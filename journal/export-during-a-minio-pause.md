@@ -13,13 +13,21 @@
 With all three, one run at 40,000 changes/s gave 40.6 s for the views and 49.4 s for the export.
 
 **Review:** The independent tester of these fixes called the new client weaker, because it also left a node on which only the table was unreadable.
-It now leaves a node only if an object that the pipeline never accesses is unreadable there too (`test_client_stays_on_an_endpoint_that_fails_only_for_the_table`).
+It now leaves a node only if an object that the pipeline never accesses is unreadable there too.
 A second reviewer noted that Crossfeed's own load could still stall a node unnoticed, so leaving a node is a violation outside a fault of MinIO.
-A reader with one endpoint can still wait for the whole pause.
+A third still found it weaker. **So the client is that of afdb2f6 again, with one endpoint, and the system was fixed instead:** an exporter probes every endpoint
+of its table, and sends a large write to one whose read hangs. With four MinIO nodes, one paused at second 0, and a reader on an idle one for 35 s:
+
+| Sent to the reader's node before the pause | From second 5 | First successful read |
+|---|---|---|
+| Nothing, or reads | Nothing, 300 kB or 1 MB | None |
+| One byte | 100 or 200 kB | None |
+| One byte | 300 kB or 1 MB | 9 s |
+| The exporter's probe | The exporter's probe | 12 s, in three runs |
 
 **Wrong guess:** that the paused node held a lock on `_last_checkpoint`. That is only the first object that the client reads.
 
-**Cost:** An export that always fails on the store after a long rewrite repeats it after at most 30 s. After three 404 replies, a slow endpoint has less time to contradict them.
+**Cost:** Two small requests for each exporter, table and endpoint every 5 s, if there are several endpoints. An export that always fails on the store after a long rewrite repeats it after at most 30 s. After three 404 replies, a slow endpoint has less time to contradict them.
 
-**Tests:** `test_read_after_a_failure_uses_the_next_endpoint`, `test_wait_for_the_store_does_not_lengthen_the_retry_delay`,
+**Tests:** `test_endpoint_whose_reads_hang_gets_a_large_write`, `test_wait_for_the_store_does_not_lengthen_the_retry_delay`,
 `test_failed_attempts_do_not_lengthen_the_wait_for_a_silent_endpoint`

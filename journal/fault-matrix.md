@@ -51,8 +51,10 @@ crossfeed fault-test --workers 6 --query-shards 2 --export --extra-views --durat
 ```
 
 It failed with one violation. The views kept every limit at 41,976 changes/s: at most 7.8 s for one Crossfeed node, and 20.4 s after the cut of PostgreSQL.
-All 73 sampled versions and 35 of the export were exact. But after the last restart, at 14 million rows, the export lagged by 67.4 s against 60. MinIO refused
-the new exporter's first commit with HTTP 503, and the next success came 39 s later. That time has not been analyzed, and there is no test for it yet.
+All 73 sampled versions and 35 of the export were exact. But after the last restart, at 14 million rows, the export lagged by 67.4 s against 60. By the history, the table was
+12 s behind at the kill. The exporter had its lease 24 s after it, MinIO refused its first write at 26 s, and the views advanced from 33 s. The exporter chose the
+version of second 40, and published it at 62 s. Those 22 s include loading the whole view and the row index, which grow with the view. That is throughput, so it
+stays open: `test_successor_reads_only_the_changes_before_its_first_commit`.
 
 ## The matrix of release 0.1.0
 

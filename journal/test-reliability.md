@@ -37,3 +37,12 @@ ten would still pass 20 in a row 12% of the time.
 
 One start of MinIO failed with "--console-address port cannot be same as --address port". By its source, that port stays at 13333 while the console is off,
 which is one of the 4,384 that tests draw from. It is now skipped. Test: `test_port_that_minio_refuses_is_not_reserved`.
+
+## A planted bug that lost nothing
+
+CI failed in `test_checker_finds_early_acknowledgement`: the checker found no violation. Its logs show one failed batch in the whole outage. Since a session
+reads the store's marker before it opens the log, no further batch is read, and so none is acknowledged. One batch is a quarter of a second of a load in which 70% of
+the transactions have one row, so it need not change a view. That it did not is inferred: the history has no commits.
+
+The planted capture now goes on acknowledging until the slot has confirmed 100 lost changes, where the test at afdb2f6 lost up to three seconds of 400 a second. The test's
+fault, load, seed and assertion are unchanged.

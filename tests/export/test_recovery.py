@@ -290,3 +290,17 @@ def test_corrupt_row_index_is_loaded_again(exporter, view, export, tmp_path):
             exporter.export_latest_version()
         exporter.export_latest_version()
     check_history(export, view)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row index is rebuilt from every key file")
+def test_successor_reads_only_the_changes_before_its_first_commit(storage, export, monkeypatch):
+    view, file_count = RandomView(storage), 10
+    view.commit_changes(10 * file_count)
+    TableExporter(storage, "view", export, 1, FileLimits(row_count=10)).export_latest_version()
+    view.commit_changes(delete_count=1)
+    names, get = set(), LocalObjectStore.get
+    monkeypatch.setattr(
+        LocalObjectStore, "get", lambda self, name, *rest: names.add(name) or get(self, name, *rest)
+    )
+    TableExporter(storage, "view", export, 2, FileLimits(row_count=10)).export_latest_version()
+    assert sum("keys-" in name for name in names) < file_count

@@ -23,6 +23,7 @@ from crossfeed.cluster.node import (
 )
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.config.export import ExportConfig
+from crossfeed.export.endpoints import EndpointProber
 from crossfeed.export.exporter import TableExporter
 from crossfeed.model.errors import (
     ConfigError,
@@ -70,10 +71,18 @@ async def run_exporter(node: Node, watcher: ConfigWatcher) -> None:
                 link.notify(report)
             await asyncio.sleep(_PIN_REPORT_INTERVAL)
 
+    async def probe_endpoints() -> None:
+        prober = EndpointProber(node.storage.metadata)
+        while True:
+            with suppress(CrossfeedError):  # The table's own thread reports these.
+                await asyncio.to_thread(prober.unblock_endpoints, watcher.config)
+            await asyncio.sleep(_STORE_CHECK_INTERVAL)
+
     await retry_transient_errors(lambda: asyncio.to_thread(adopt_definitions))
     tasks = [
         link.run(),
         report_pins(),
+        probe_endpoints(),
         asyncio.to_thread(_export_tables, node.storage, watcher, unreadable_objects),
     ]
     await next(asyncio.as_completed(tasks))

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from crossfeed.model.errors import TransientError, UnreadableObjectError
 
+LARGE_PROBE_SIZE = 300_000  # With one node paused, MinIO still takes much smaller writes.
 _RECENT_FAILURE_SECONDS = 5.0
 
 

@@ -27,6 +27,7 @@ from obstore.store import S3Store
 
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.object_store import (
+    LARGE_PROBE_SIZE,
     ObjectNotFoundError,
     ObjectStore,
     ObjectStoreError,
@@ -168,6 +169,15 @@ class S3ObjectStore(ObjectStore):
         ]
         return any(probe.exception() is None for probe in as_completed(probes))
 
+    def unblock_endpoints(self) -> None:
+        """In the background, send a large write to each of several endpoints that does not answer a read.
+
+        A MinIO node waits for a paused peer in every read, until a write to that peer has timed out.
+        """
+        if len(self._clients) > 1:
+            for client in self._get_clients(_PROBE_TIMEOUT):
+                self._executor.submit(_unblock_endpoint, client)
+
     def _create_clients(self, timeout: str) -> list[S3Store]:
         client_options = self._options.get("client_options", {}) | {"timeout": timeout}
         options = {**self._options, "client_options": client_options}
@@ -239,8 +249,18 @@ class S3ObjectStore(ObjectStore):
         return retry_at
 
 
-def _write_barrier(client: S3Store, size: int = 1) -> None:
-    obstore.put(client, f"barriers/{random.randrange(_BARRIER_COUNT)}", bytes(size))
+def _write_barrier(client: S3Store, size: int = 1) -> str:
+    """Return the name of the object."""
+    obstore.put(client, name := f"barriers/{random.randrange(_BARRIER_COUNT)}", bytes(size))
+    return name
+
+
+def _unblock_endpoint(client: S3Store) -> None:
+    """A large write has no effect on a node that took no write before the pause, so each probe has one."""
+    try:
+        obstore.head(client, _write_barrier(client))
+    except BaseError:
+        _write_barrier(client, LARGE_PROBE_SIZE)
 
 
 def _is_missing(errors: Sequence[Exception]) -> bool:

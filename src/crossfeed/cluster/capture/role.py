@@ -59,7 +59,7 @@ from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Source
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.marker import check_marker
-from crossfeed.storage.object_store import ObjectStoreError
+from crossfeed.storage.object_store import LARGE_PROBE_SIZE, ObjectStoreError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import CaptureRecord, ShardId, ViewDefinition, ViewSnapshot
 from crossfeed.storage.segments import Segment, Stream
@@ -72,7 +72,6 @@ _HANDOVER_TIMEOUT = 10.0
 _UNREADABLE_STATE_TIMEOUT = 15.0
 _RESENT_HEADER_COUNT = 32
 _MAX_HEALTHY_LAG = 1.5
-_STORE_PROBE_SIZE = 300_000  # With one node paused, MinIO still takes much smaller writes.
 _CATALOG_POLL_INTERVAL = 1.0
 _WAIT_POLL_INTERVAL = 1.0
 _GARBAGE_COLLECTION_INTERVAL = 5.0
@@ -182,7 +181,7 @@ class _ActiveCapture:
     def _wait_for_store(self) -> None:
         """Delay the next session, whose first write would otherwise hang in the same stall."""
         deadline = time.monotonic() + _HANDOVER_TIMEOUT  # A slow link can fail probes and still take writes.
-        while time.monotonic() < deadline and not self._node.storage.objects.probe_writes(_STORE_PROBE_SIZE):
+        while time.monotonic() < deadline and not self._node.storage.objects.probe_writes(LARGE_PROBE_SIZE):
             self._lease.check()
             time.sleep(_TRANSIENT_RETRY_DELAY * self._config.polling_scale)
         self._last_success_at = time.monotonic()

@@ -35,9 +35,7 @@ An exported table gets the first five checks too, with a limit of 60 s for its l
 A failed read violates nothing by itself: it may cost time, which `freshness` limits.
 """
 
-import re
 from collections.abc import Sequence
-from itertools import pairwise
 
 import msgspec
 from msgspec.structs import replace
@@ -62,7 +60,7 @@ from crossfeed.testbed.checks.reads import (
 from crossfeed.testbed.checks.wal_retention import check_log_release, compute_retained_seconds
 from crossfeed.testbed.oracle import BaseOracle
 from crossfeed.testbed.progress import format_table
-from crossfeed.testbed.runner.history import FINAL_CLIENT, MAX_LAG_SECONDS, Fault, History, Read, Violation
+from crossfeed.testbed.runner.history import MAX_LAG_SECONDS, Fault, History, Read, Violation
 from crossfeed.testbed.runner.scenario import Scenario
 
 _MAX_SHOWN_VIOLATION_COUNT = 5
@@ -137,29 +135,12 @@ def check_history(scenario: Scenario, history: History, oracle: BaseOracle) -> C
         *check_statuses(successful_reads, history.faults),
         *check_delays(successful_reads, history.faults, oracle.commits),
         *(replace(item, message=f"export: {item.message}") for item in (export.violations if export else ())),
-        *check_export_endpoints(history.export_reads, history.faults),
         *client_violations,
     ]
     wal_bytes = max((sample.retained_bytes for sample in history.wal), default=0)
     wal_seconds = compute_retained_seconds(history.wal).max(initial=0)
     notes.append(f"Most WAL retained: {wal_bytes / 1e6:,.0f} MB, {wal_seconds:.0f} s")
     return replace(result, violations=violations, export=export, notes=notes)
-
-
-def check_export_endpoints(reads: Sequence[Read], faults: Sequence[Fault]) -> list[Violation]:
-    """Only a fault that includes a MinIO node may make the export's client leave its endpoint."""
-    store_faults = [
-        fault for fault in faults if re.search("minio|one-of-each|everything", fault.name.lower())
-    ]
-    return [
-        Violation("freshness", f"export: endpoint {read.gateway_index} failed without a fault: {read.error}")
-        for read, next_read in pairwise(read for read in reads if read.client != FINAL_CLIENT)
-        if next_read.gateway_index != read.gateway_index
-        and not any(
-            fault.started_at <= next_read.invoked_at and read.invoked_at <= fault.recovered_at
-            for fault in store_faults
-        )
-    ]
 
 
 def _sort_successful_reads(reads: Sequence[Read]) -> list[Read]:

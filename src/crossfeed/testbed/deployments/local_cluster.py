@@ -176,8 +176,7 @@ class _ClusterDeployment(LocalDeployment):
         self._has_recovered = True
         self.gateway_urls = [node.url for node in self._cluster.nodes["gateway"]]
         if scenario.has_export:
-            servers = self._cluster.object_stores[::-1]  # Faults of one MinIO node hit the first.
-            options = servers[0].options | {"endpoint": [server.endpoint for server in servers]}
+            options = self._cluster.object_stores[-1].options  # Faults of one MinIO node hit the first.
             self.export = Export(self._cluster.export_url, options, scenario.sample_interval_seconds)
 
     def run_scenario(self, report_progress: Callable[[str], None]) -> tuple[Report, CheckResult]:

@@ -3,11 +3,6 @@
 The client is a process of its own, with the arguments `URL OPTIONS_JSON SAMPLE_INTERVAL_SECONDS`, because the
 threads of deltalake stay in the network namespace of their first use. It prints each `Read` as a line of
 JSON. After SIGUSR1, every read is a sample.
-
-`OPTIONS_JSON` lists the storage options of each endpoint. A MinIO node that receives no writes can block all
-its reads for as long as another node is paused. So after a failed read, the client moves to the next endpoint
-only if it also cannot read a control object that the pipeline never accesses. The `gateway_index` of a
-read is the index of its endpoint.
 """
 
 import json
@@ -17,18 +12,13 @@ import sys
 import threading
 import time
 from collections.abc import Mapping
-from typing import Any
 
 import msgspec
-import obstore
 import pyarrow as pa
 from deltalake import DeltaTable, QueryBuilder
 from msgspec.structs import replace
-from obstore.exceptions import BaseError
-from obstore.store import S3Store
 
 from crossfeed.model.private_database import open_private_database
-from crossfeed.storage.s3 import S3ObjectStore
 from crossfeed.testbed.oracle import CHECKSUM_SQL, SourceShard
 from crossfeed.testbed.record import parse_position
 from crossfeed.testbed.runner.deployment import Export
@@ -43,7 +33,6 @@ from crossfeed.testbed.runner.history import (
 from crossfeed.testbed.servers.process import GuardedProcess
 
 _POLL_INTERVAL_SECONDS = 1.0
-_CONTROL_SUFFIX, _CONTROL_NAME = "-control", "object"
 
 
 class ExportRecorder:
@@ -52,13 +41,7 @@ class ExportRecorder:
     def __init__(self, export: Export, history: History) -> None:
         options = {name: value for name, value in export.store_options.items() if isinstance(value, str)}
         options |= {"allow_http": "true", "timeout": "10s", "max_retries": "1"}
-        endpoints = export.store_options.get("endpoint")
-        endpoint_options = (
-            [options | {"endpoint": item} for item in endpoints] if isinstance(endpoints, list) else [options]
-        )
-        if len(endpoint_options) > 1:
-            S3ObjectStore(export.url + _CONTROL_SUFFIX, export.store_options).put(_CONTROL_NAME, b"control")
-        arguments = [export.url, json.dumps(endpoint_options), str(export.sample_interval_seconds)]
+        arguments = [export.url, json.dumps(options), str(export.sample_interval_seconds)]
         self._reads = history.export_reads
         self._process = GuardedProcess(
             [sys.executable, "-P", "-m", __name__, *arguments], stdout=subprocess.PIPE
@@ -116,24 +99,10 @@ def _read_table(
     return rows, Contents(*view, row_count, checksum, [])
 
 
-def _can_read_control_object(url: str, options: dict[str, str]) -> bool:
-    settings: dict[str, Any] = dict(options)
-    settings["client_options"] = {name: settings.pop(name) for name in ("allow_http", "timeout")}
-    settings["retry_config"] = {"max_retries": 0}
-    del settings["max_retries"]
-    try:
-        obstore.get(S3Store.from_url(url + _CONTROL_SUFFIX, **settings), _CONTROL_NAME).bytes()
-    except BaseError:
-        return False
-    return True
-
-
-def _print_reads(url: str, endpoint_options: list[dict[str, str]], sample_interval_seconds: float) -> None:
-    endpoint_index = 0
+def _print_reads(url: str, options: dict[str, str], sample_interval_seconds: float) -> None:
     is_ending, sampled_at = threading.Event(), 0.0
     signal.signal(signal.SIGUSR1, lambda *_: is_ending.set())
     while True:
-        options = endpoint_options[endpoint_index]
         invoked_at, rows, contents, message = time.time(), list[PositionRow](), None, None
         try:
             is_sample = is_ending.is_set() or invoked_at - sampled_at >= sample_interval_seconds
@@ -141,10 +110,8 @@ def _print_reads(url: str, endpoint_options: list[dict[str, str]], sample_interv
         except Exception as error:  # deltalake raises the base class for a failed scan.
             message = str(error)[:500]
         sampled_at = invoked_at if contents else sampled_at
-        read = Read(FAILOVER_CLIENT, endpoint_index, invoked_at, time.time(), rows, contents, message)
+        read = Read(FAILOVER_CLIENT, 0, invoked_at, time.time(), rows, contents, message)
         print(msgspec.json.encode(read).decode(), flush=True)
-        if message and len(endpoint_options) > 1 and not _can_read_control_object(url, options):
-            endpoint_index = (endpoint_index + 1) % len(endpoint_options)
         time.sleep(_POLL_INTERVAL_SECONDS)
 
 

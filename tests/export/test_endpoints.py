@@ -1,0 +1,52 @@
+"""A MinIO node whose peer is paused answers no read until it has received a large write."""
+
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+from crossfeed.config.export import ExportConfig
+from crossfeed.export.endpoints import EndpointProber
+from crossfeed.export.exporter import TableExporter
+from crossfeed.storage.s3 import S3ObjectStore
+from tests.export.views import RandomView
+from tests.waiting import wait_until
+
+MAX_INLINE_SIZE = 256 << 10
+
+
+class BlockedNodeHandler(BaseHTTPRequestHandler):
+    def do_HEAD(self):
+        self.server.is_unblocked.wait()
+
+    def do_PUT(self):
+        if len(self.rfile.read(int(self.headers["Content-Length"]))) > MAX_INLINE_SIZE:
+            self.server.is_unblocked.set()
+        self.send_response(200)
+        self.send_header("ETag", '"0"')
+        self.end_headers()
+
+
+def test_endpoint_whose_reads_hang_gets_a_large_write(storage, minio):
+    url = f"{minio.url}/blocked"
+    RandomView(storage).commit_changes(10)
+    TableExporter(storage, "view", ExportConfig(url=url, options=minio.options), 1).export_latest_version()
+    prober = EndpointProber(storage.metadata)
+    with ThreadingHTTPServer(("127.0.0.1", 0), BlockedNodeHandler) as node:
+        node.is_unblocked = threading.Event()
+        threading.Thread(target=node.serve_forever, daemon=True).start()
+        options = minio.options | {"endpoint": [minio.endpoint, f"http://127.0.0.1:{node.server_port}"]}
+        config = SimpleNamespace(exports={"view": ExportConfig(url=url, options=options)})
+        try:
+            wait_until(lambda: prober.unblock_endpoints(config) or node.is_unblocked.wait(5))
+        finally:
+            node.is_unblocked.set()
+            node.shutdown()
+
+
+def test_location_without_an_exported_version_is_not_probed(storage, minio, monkeypatch):
+    export = ExportConfig(url=f"{minio.url}/unclaimed", options=minio.options)
+    TableExporter(storage, "view", export, 1)
+    monkeypatch.setattr(S3ObjectStore, "unblock_endpoints", probe := Mock())
+    EndpointProber(storage.metadata).unblock_endpoints(SimpleNamespace(exports={"view": export}))
+    probe.assert_not_called()
