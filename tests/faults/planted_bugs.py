@@ -82,7 +82,7 @@ def plant_stale_gateway():
 
     update_table = BuildFollower.update_served_table
 
-    async def skip_confirmation(self, metadata):
+    async def skip_confirmation(self, metadata, scope):
         return lambda views: views
 
     def update_table_slowly(self):

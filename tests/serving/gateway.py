@@ -114,13 +114,13 @@ class Gateway:
             self.config,
             self.database,
             lambda: self.egress_rows,
-            lambda: self.confirm_version(),
+            lambda scope: self.confirm_version(scope),
             query_nodes,
             read_head=self.read_head,
         )
         await serve_clients(context, "127.0.0.1", self.port)
 
-    async def confirm_version(self):
+    async def confirm_version(self, scope):
         pass
 
     async def read_head(self, shard_id):

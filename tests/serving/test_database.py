@@ -185,7 +185,7 @@ def test_open_transaction_keeps_its_rows_while_all_segments_are_replaced(gateway
 def test_unconfirmed_version_is_an_error_and_is_asked_once_per_transaction(gateway):
     outcomes = [TransientError("the coordinator is unreachable"), None]
 
-    async def confirm_version():
+    async def confirm_version(scope):
         if error := outcomes.pop(0):
             raise error
         gateway.database.set_status(build_status(version=9))

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
 import msgspec
@@ -16,6 +17,7 @@ from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import StoredView
 from crossfeed.serving.store import build_follower, checkpoints
 from crossfeed.serving.store.follower import Follower
+from crossfeed.serving.store.view_state import SnapshotScope
 from crossfeed.storage.layers import LayerWriter, PieceKind
 from crossfeed.storage.manifest import Manifest, ManifestRef
 from crossfeed.storage.metadata_store import SqliteMetadataStore
@@ -426,12 +428,10 @@ def test_removed_build_is_withheld_while_its_update_is_blocked(gateway, storage,
     follow(gateway, storage, False, scenario)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=psycopg.errors.CannotConnectNow, reason="a transaction confirms every view's version"
-)
-def test_slow_update_of_a_view_fails_no_query_of_another(gateway, storage, monkeypatch):
+def run_during_slow_update(gateway, storage, monkeypatch, check_queries):
+    """Call `check_queries(resumed, scopes)` while the update of view `a` to version 2 awaits `resumed`."""
     writer, other = Writer(storage, "a", 1), Writer(storage, "b", 2)
-    paused, resumed, get_object = threading.Event(), threading.Event(), storage.objects.get
+    paused, resumed, get_object, scopes = threading.Event(), threading.Event(), storage.objects.get, []
 
     def get_after_resumption(*arguments):
         paused.set()
@@ -444,22 +444,83 @@ def test_slow_update_of_a_view_fails_no_query_of_another(gateway, storage, monke
             await wait_for_state(name, lambda status: status.version == 1)
         loop = asyncio.get_running_loop()
 
-        async def confirm_version():
-            confirmation = follower.wait_for_committed_versions(storage.metadata)
+        async def confirm_version(scope):
+            scopes.append(scope)
+            confirmation = follower.wait_for_committed_versions(storage.metadata, scope)
             return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(confirmation, loop))
 
         gateway.confirm_version = confirm_version
-        assert await asyncio.to_thread(fetch_rows, gateway, "b") == [([1],)]
-        monkeypatch.setattr("crossfeed.serving.store.follower._CONFIRMATION_TIMEOUT", 0.1)
         monkeypatch.setattr(storage.objects, "get", get_after_resumption)
         writer.commit_values("[2]")
         try:
             await asyncio.to_thread(wait_until, paused.is_set)
-            assert await asyncio.to_thread(fetch_rows, gateway, "b") == [([1],)]
+            await asyncio.to_thread(check_queries, resumed, scopes)
         finally:
             resumed.set()
 
     follow(gateway, storage, False, scenario)
+
+
+def set_follower_limits(monkeypatch, timeout_seconds, poll_count):
+    monkeypatch.setattr(f"{Follower.__module__}._CONFIRMATION_TIMEOUT", timeout_seconds)
+    for name in ("_MAX_UNREAD_VIEW_POLL_COUNT", "_MAX_STATUS_POLL_COUNT"):
+        monkeypatch.setattr(f"{Follower.__module__}.{name}", poll_count)
+
+
+@pytest.mark.parametrize(("timeout_seconds", "poll_count"), [(0.1, 10**6), (3600, 1)])
+def test_slow_update_of_a_view_fails_no_query_of_another(
+    gateway, storage, monkeypatch, timeout_seconds, poll_count
+):
+    def check_queries(resumed, scopes):
+        with gateway.connect(autocommit=False) as connection:
+            versions = dict(connection.execute("SELECT view_name, version FROM crossfeed.views"))
+            assert (versions["a"], versions["b"]) == (None, 1)
+            connection.commit()
+            assert connection.execute("FROM b").fetchall() == [([1],)]
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="not served yet"):
+                connection.execute("FROM a")
+
+    set_follower_limits(monkeypatch, timeout_seconds, poll_count)
+    run_during_slow_update(gateway, storage, monkeypatch, check_queries)
+
+
+def test_single_statement_waits_only_for_its_own_views(gateway, storage, monkeypatch):
+    def check_queries(resumed, scopes):
+        with gateway.connect() as connection:
+            assert connection.execute("FROM b").fetchall() == [([1],)]
+            assert connection.execute("FROM b LIMIT %s", [1]).fetchall() == [([1],)]
+            set_follower_limits(monkeypatch, 0.1, 1)
+            with pytest.raises(psycopg.errors.CannotConnectNow):
+                connection.execute("FROM a, b")
+
+    set_follower_limits(monkeypatch, 3600, 10**6)
+    run_during_slow_update(gateway, storage, monkeypatch, check_queries)
+
+
+@pytest.mark.parametrize("transaction_kind", ["transaction", "pipeline", "script"])
+def test_transaction_waits_for_a_view_that_is_slightly_behind(
+    gateway, storage, monkeypatch, transaction_kind
+):
+    def read_both_views():
+        with gateway.connect() as connection:
+            if transaction_kind == "script":
+                (cursor := connection.execute("FROM b; FROM a")).nextset()
+            else:
+                with getattr(connection, transaction_kind)():
+                    connection.execute("FROM b")
+                    cursor = connection.execute("FROM a")
+            return cursor.fetchall()
+
+    def check_queries(resumed, scopes):
+        with ThreadPoolExecutor() as pool:
+            rows = pool.submit(read_both_views)
+            wait_until(lambda: scopes)
+            resumed.set()
+            assert rows.result() == [([2],)]
+        assert scopes == [SnapshotScope(frozenset("b"), has_later_queries=True)]
+
+    set_follower_limits(monkeypatch, 3600, 10**6)
+    run_during_slow_update(gateway, storage, monkeypatch, check_queries)
 
 
 @pytest.mark.parametrize("is_exposed", [True, False])

@@ -59,7 +59,7 @@ def metadata(tmp_path):
 def connection(gateway, metadata, tmp_path):
     """A session of the sharded gateway. The other has shown version 2, which is not served yet."""
 
-    async def confirm_version():
+    async def confirm_version(scope):
         return CeilingWriter(metadata).cover_snapshot
 
     gateway.confirm_version = confirm_version

@@ -18,6 +18,7 @@ from crossfeed.serving.sql.postgres.analyzer import Analyzers
 from crossfeed.serving.sql.result_cache import ResultCache
 from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.store.database import QueryDatabase, ViewStates
+from crossfeed.serving.store.view_state import SnapshotScope
 from crossfeed.storage.records import ShardId
 
 _METADATA_SLOT_COUNT = 4
@@ -46,7 +47,7 @@ class ReaderContext:
     config: GatewayConfig
     database: QueryDatabase
     read_egress: Callable[[], Sequence[EgressRow]]
-    confirm_version: Callable[[], Coroutine[None, None, SnapshotConfirmation | None]] | None
+    confirm_version: Callable[[SnapshotScope], Coroutine[None, None, SnapshotConfirmation | None]] | None
     query_nodes: QueryNodeClient | None = None
     read_head: Callable[[ShardId], Awaitable[HeadRead]] = field(kw_only=True)
     get_time: Callable[[], float] = time.time

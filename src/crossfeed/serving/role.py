@@ -22,6 +22,7 @@ from crossfeed.serving.store.checkpoints import remove_other_directories
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.follower import Follower
 from crossfeed.serving.store.version_ceilings import CeilingWriter
+from crossfeed.serving.store.view_state import SnapshotScope
 from crossfeed.serving.warmup import compile_serving_kernels
 from crossfeed.serving.wire.server import check_listen_address, serve_clients
 from crossfeed.storage.file_lock import acquire_file_lock
@@ -73,9 +74,9 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
         await asyncio.to_thread(compile_serving_kernels, database)
         await follower.run()
 
-    async def confirm_version() -> SnapshotConfirmation | None:
-        withhold_removed_builds = await follower.wait_for_committed_versions(metadata)
-        return lambda views: ceilings.cover_snapshot(withhold_removed_builds(views))
+    async def confirm_version(scope: SnapshotScope) -> SnapshotConfirmation | None:
+        withhold_outdated_views = await follower.wait_for_committed_versions(metadata, scope)
+        return lambda views: ceilings.cover_snapshot(withhold_outdated_views(views))
 
     def build_report() -> GatewayReport:
         return GatewayReport(

@@ -28,6 +28,7 @@ from crossfeed.serving.store.database import (
 )
 from crossfeed.serving.store.stored_table import StoredTable
 from crossfeed.serving.store.version_ceilings import NO_RANK, get_committed_ranks, get_published_ranks
+from crossfeed.serving.store.view_state import SnapshotScope
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot
 from crossfeed.storage.serving_records import (
@@ -83,7 +84,7 @@ class ServedViews:
         if self.refresh_error:
             raise TransientError(self.refresh_error.message)
 
-    async def confirm_version(self) -> SnapshotConfirmation | None:
+    async def confirm_version(self, scope: SnapshotScope | None = None) -> SnapshotConfirmation | None:
         """Also wait for the versions that a gateway with all rows may have shown (see `version_ceilings`)."""
         await self.refresh_views()
         views = self._database.get_latest_views()
@@ -118,7 +119,7 @@ class ServedViews:
         deadline = time.monotonic() + UNAVAILABLE_TIMEOUT
         # A stale view, which has a message, would only delay the queries of the others.
         while time.monotonic() < deadline and not all(
-            views[name].status.message for name in list_behind(views)
+            views[name].status.message for name in list_behind(views) if not scope or scope.can_read(name)
         ):
             await asyncio.sleep(_CATCH_UP_POLL_INTERVAL)
             await self.refresh_views()

@@ -30,7 +30,7 @@ from crossfeed.serving.sql.postgres.relations import MAX_TABLE_COLUMN_COUNT, Rel
 from crossfeed.serving.sql.settings import SessionSettings
 from crossfeed.serving.sql.templates.zoned_calls import has_instants
 from crossfeed.serving.store.instance import STATUS_SCHEMA
-from crossfeed.serving.store.view_state import ViewStates
+from crossfeed.serving.store.view_state import SnapshotScope, ViewStates
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.pg_types import PgType, ResultColumn
 from crossfeed.serving.wire.startup import Login
@@ -64,7 +64,7 @@ class QueryCompiler:
 
     Args:
         get_views: Returns the views of the pinned snapshot, or else the latest.
-        load_published_views: Returns once the gateway has loaded every view that is published.
+        load_published_views: Returns once the gateway has loaded the published views of a scope.
     """
 
     def __init__(
@@ -75,7 +75,7 @@ class QueryCompiler:
         front_end: FrontEnd,
         cancellation: Cancellation,
         get_views: Callable[[], ViewStates],
-        load_published_views: Callable[[], object],
+        load_published_views: Callable[[SnapshotScope], object],
     ) -> None:
         self._context = context
         self._login = login
@@ -179,7 +179,7 @@ class QueryCompiler:
                     error.hint = error.hint or hint
                     raise
             self._check_access(name)
-            self._load_published_views()
+            self._load_published_views(SnapshotScope(frozenset([name])))
             if state := status.select_readable(self._get_views(), self._login).get(name):
                 status.check_view_published(state)
                 if state.table and len(state.table.view.columns) > MAX_TABLE_COLUMN_COUNT:

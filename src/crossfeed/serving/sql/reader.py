@@ -53,7 +53,7 @@ from crossfeed.serving.sql.settings import SessionSettings
 from crossfeed.serving.sql.values.expression import get_cast_name
 from crossfeed.serving.sql.wait_target import Heads, WaitTarget
 from crossfeed.serving.store.database import list_snapshot_ids
-from crossfeed.serving.store.view_state import ViewStates
+from crossfeed.serving.store.view_state import SnapshotScope, ViewStates
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.chunks import VECTOR_ROW_COUNT, ChunkEncoder, RowFormat, expand_format_flags
 from crossfeed.serving.wire.encoding import (
@@ -76,7 +76,10 @@ class _ColumnsChangedError(Exception):
 
 
 class SnapshotReader:
-    """Runs one session's queries. Only `cancellation` may be used from another thread."""
+    """Runs one session's queries. Only `cancellation` may be used from another thread.
+
+    `is_last_statement` is set while the transaction is known to end after the running statement.
+    """
 
     def __init__(
         self,
@@ -107,6 +110,7 @@ class SnapshotReader:
         self._snapshot_error: SqlError | None = None
         self._running_stream: RowStream | None = None
         self.snapshot_deadline: float | None = None
+        self.is_last_statement = False
 
     @property
     def has_running_stream(self) -> bool:
@@ -405,7 +409,12 @@ class SnapshotReader:
             # A restarted gateway may still be loading a view that is published.
             published_names = {name for name, state in self._get_views().items() if state.is_published}
             if needs_pin or references.view_names - published_names:
-                confirm_snapshot = self._confirm_version()
+                has_later_queries = needs_pin and not self.is_last_statement
+                confirm_snapshot = self._confirm_version(
+                    SnapshotScope(
+                        frozenset(references.view_names), references.reads_status, has_later_queries
+                    )
+                )
         try:
             with self._allow_interrupt():
                 latest_views = self._begin_transaction()
@@ -444,10 +453,12 @@ class SnapshotReader:
             raise self._snapshot_error
         return views
 
-    def _confirm_version(self) -> SnapshotConfirmation | None:
+    def _confirm_version(self, scope: SnapshotScope) -> SnapshotConfirmation | None:
         if not self._context.confirm_version:
             return None
-        confirm = self._cancellation.wait_for_coroutine(self._context.confirm_version(), self._context.loop)
+        confirm = self._cancellation.wait_for_coroutine(
+            self._context.confirm_version(scope), self._context.loop
+        )
         return translate_transient_errors()(confirm) if confirm else None
 
     def _update_variables(self, views: ViewStates, references: QueryReferences) -> None:
@@ -520,7 +531,8 @@ class SnapshotReader:
 
     def _confirm_target(self, target: WaitTarget, heads: Heads) -> bool:
         """The client's next query may go to another gateway, which may also know a newly published view."""
-        confirm_snapshot = self._confirm_version()
+        view_names = target.list_view_names(self._select_readable(self._get_views()))
+        confirm_snapshot = self._confirm_version(SnapshotScope(view_names))
         views = confirm_snapshot(self._get_views()) if confirm_snapshot else self._get_views()
         return target.is_reached(self._select_readable(views), heads)
 

@@ -33,6 +33,15 @@ class WaitTarget(msgspec.Struct, frozen=True):
     view_name: str | None
     called_at: float
 
+    def list_view_names(self, views: ViewStates) -> frozenset[str]:
+        """Return those of the served `views` that the call waits for."""
+        return frozenset(
+            name
+            for name, state in views.items()
+            for shard in state.status.shards
+            if shard.source == self.source and self.view_name in (None, name)
+        )
+
     def list_missing_heads(self, views: ViewStates, heads: Heads) -> set[ShardId]:
         """Return the shards whose head `is_reached` needs, and `heads` lacks."""
         if self.position is not None and _parse_position(self.position)[1]:

@@ -9,10 +9,10 @@ or past everything that it served before. A query node is told only the coordina
 import asyncio
 import logging
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import TypeVar
 
@@ -21,16 +21,19 @@ from crossfeed.cluster.messages import ViewReport
 from crossfeed.cluster.node import wait_for_event
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
+from crossfeed.model.status import LOADING_MESSAGE
 from crossfeed.serving.pipeline_guard import PipelineGuard
 from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.store.build_follower import BuildFollower
 from crossfeed.serving.store.build_reports import build_unserved_status, mark_stale
 from crossfeed.serving.store.checkpoints import get_checkpoint_name, remove_other_directories
 from crossfeed.serving.store.database import QueryDatabase, select_served_builds
-from crossfeed.serving.store.view_state import ViewState, ViewStates
+from crossfeed.serving.store.version_ceilings import NO_RANK, get_committed_ranks
+from crossfeed.serving.store.view_state import SnapshotScope, ViewState, ViewStates
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.object_store import ObjectStore
-from crossfeed.storage.records import Catalog, ViewRecord, ViewSnapshot, read_view_snapshot
+from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot
+from crossfeed.storage.serving_records import VersionRanks
 
 ResultT = TypeVar("ResultT")
 
@@ -39,6 +42,9 @@ _BUILD_POLL_INTERVAL = 0.1
 _STATUS_INTERVAL, _STATUS_INTERVAL_PER_BUILD = 0.5, 0.005
 _RETRY_DELAY = 0.5
 _CONFIRMATION_TIMEOUT = 30.0
+_MAX_UNREAD_VIEW_POLL_COUNT, _MAX_STATUS_POLL_COUNT = 20, 50
+"""How many polls a view may be behind while transactions that have not read it, and queries of the status,
+wait for it. Unlike seconds, polls do not pass while the gateway is paused."""
 _SWAP_TIMEOUT = 20.0
 """How long queries wait for a view's published successor to be loaded. Then those of that view fail."""
 _logger = logging.getLogger(__name__)
@@ -79,6 +85,7 @@ class Follower:
         self._record_events: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
         self._view_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._served_ranks: dict[str, tuple[int, int]] = {}
+        self._polled_ranks: deque[VersionRanks] = deque(maxlen=_MAX_STATUS_POLL_COUNT)
         self._served_changed = asyncio.Condition()
         self._barrier_builds: dict[str, set[int]] = defaultdict(set)
         self._swap_deadlines: dict[int, float] = defaultdict(lambda: time.monotonic() + _SWAP_TIMEOUT)
@@ -154,34 +161,45 @@ class Follower:
         while True:
             await asyncio.sleep(_CATALOG_POLL_INTERVAL)
             try:
-                await self.read_committed_records(metadata)
+                committed = await self.read_committed_records(metadata)
             except TransientError as error:
                 _logger.debug("cannot read the catalog: %s", error)
                 self.metadata_error = error
             else:
                 self.metadata_error = None
+                self._polled_ranks.append(get_committed_ranks(committed))
+                await self._notify_confirmations()
 
     async def wait_for_committed_versions(
-        self, metadata: MetadataStore
+        self, metadata: MetadataStore, scope: SnapshotScope | None = None
     ) -> Callable[[ViewStates], ViewStates]:
-        """Return once every exposed view is at or past the version that was committed at the call.
+        """Return once the exposed views of `scope`, or all, have the version that was committed at the call.
 
         No gateway serves more than is committed, so a query that follows sees all that any has served.
-        A removed build has no committed version, so the query's snapshot must pass through the result.
+        Other views may still be behind, and a removed build has no committed version, so the query's
+        snapshot must pass through the result.
         """
         committed = await self.read_committed_records(metadata)
-        records = committed.records.values()
-        ranks = [(record.name, (record.build, record.version)) for record in records if record.version]
-        try:
+        ranks = get_committed_ranks(committed)
+        scope = scope or SnapshotScope(frozenset(ranks))
+
+        def list_awaited_views() -> list[str]:
+            behind = (name for name, rank in ranks.items() if not self._is_confirmed(name, rank))
+            return [name for name in behind if self._should_wait(name, scope)]
+
+        with suppress(TimeoutError):
             async with asyncio.timeout(_CONFIRMATION_TIMEOUT), self._served_changed:
-                await self._served_changed.wait_for(
-                    lambda: all(self._is_confirmed(name, rank) for name, rank in ranks)
-                )
-        except TimeoutError:
-            raise TransientError(
-                "this gateway is behind the committed version", "Use another gateway."
-            ) from None
-        return partial(_withhold_removed_builds, committed.catalog)
+                await self._served_changed.wait_for(lambda: not list_awaited_views())
+        if not scope.view_names.isdisjoint(list_awaited_views()):
+            raise TransientError("this gateway is behind the committed version", "Use another gateway.")
+        return partial(_withhold_outdated_views, committed, ranks)
+
+    def _should_wait(self, name: str, scope: SnapshotScope) -> bool:
+        if name in scope.view_names or not scope.can_read(name):
+            return name in scope.view_names
+        poll_count = _MAX_STATUS_POLL_COUNT if scope.reads_status else _MAX_UNREAD_VIEW_POLL_COUNT
+        earlier_ranks = self._polled_ranks[-poll_count] if len(self._polled_ranks) >= poll_count else {}
+        return self._is_confirmed(name, earlier_ranks.get(name, NO_RANK))
 
     def _is_confirmed(self, name: str, committed_rank: tuple[int, int]) -> bool:
         served_rank = self._served_ranks.get(name)
@@ -315,14 +333,19 @@ class Follower:
             self._database.set_status(mark_stale(status, cause))
 
 
-def _withhold_removed_builds(catalog: Catalog, views: ViewStates) -> ViewStates:
-    """Return `views` without the builds that have left `catalog`. Their tasks may not have noticed yet."""
+def _withhold_outdated_views(committed: ViewSnapshot, ranks: VersionRanks, views: ViewStates) -> ViewStates:
+    """Return `views` without the versions below `ranks` and the builds that have left the catalog."""
+    catalog = committed.catalog
     view_names = {definition.build: definition.name for definition in catalog.definitions}
-    result = {}
+    result = dict(views)
     for name, state in views.items():
-        snapshot_id = state.status.snapshot_id
-        if not snapshot_id or snapshot_id.build in view_names or snapshot_id.build >= catalog.next_build:
-            result[name] = state
-        elif name in view_names.values():
+        if not (snapshot_id := state.status.snapshot_id):
+            continue
+        if (snapshot_id.build, state.status.version or 0) < ranks.get(name, NO_RANK):
+            status = build_unserved_status(name, LOADING_MESSAGE, [committed.records[ranks[name][0]]])
+            result[name] = ViewState(status, state.table)
+        elif snapshot_id.build not in view_names and snapshot_id.build < catalog.next_build:
             result[name] = ViewState(build_unserved_status(name, "starting", ()), state.table)
+            if name not in view_names.values():
+                del result[name]
     return result

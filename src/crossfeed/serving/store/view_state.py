@@ -20,3 +20,21 @@ class ViewState:
 
 
 ViewStates = Mapping[str, ViewState]
+
+
+@dataclass(frozen=True)
+class SnapshotScope:
+    """What the transaction of a new snapshot reads.
+
+    Attributes:
+        view_names: The views of its first query.
+        reads_status: That query reads a table of the `crossfeed` schema, which describes every view.
+        has_later_queries: More queries may follow, which can read any view.
+    """
+
+    view_names: frozenset[str]
+    reads_status: bool = False
+    has_later_queries: bool = False
+
+    def can_read(self, view_name: str) -> bool:
+        return view_name in self.view_names or self.reads_status or self.has_later_queries

@@ -100,6 +100,14 @@ class ClientSocket:
         poller.register(self.socket, select.POLLIN)
         return bool(poller.poll(0))
 
+    def is_sync_next(self, portal_name: str | None = None) -> bool:
+        """Return whether Sync has arrived as the next message, or after an Execute of `portal_name`."""
+        offset = 0
+        if portal_name is not None and self._input.startswith(b"E"):
+            is_same_portal = self._input.startswith(encode_string(portal_name), 5)
+            offset = 1 + int.from_bytes(self._input[1:5]) if is_same_portal else 0
+        return self._input.startswith(b"S", offset)
+
     def read_startup_message(self) -> MessageBody:
         return self._read_frame(0, MAX_STARTUP_MESSAGE_BYTES)[1]
 

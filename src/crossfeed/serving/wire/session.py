@@ -116,6 +116,7 @@ class Session:
         if not self._is_statement_running:
             self._cancellation.start_statement(self._settings.statement_timeout_seconds)
         self._is_statement_running = message_type in b"PBD"
+        self._reader.is_last_statement = False
         try:
             self._handlers[message_type](body)
             return True
@@ -144,13 +145,17 @@ class Session:
         if self._executor.status is TransactionStatus.IDLE:
             self._executor.end_transaction(is_committed=True)
 
+    def _mark_last_statement(self, ends_request: bool) -> None:
+        self._reader.is_last_statement = ends_request and self._executor.status is TransactionStatus.IDLE
+
     def _handle_query(self, body: MessageBody) -> None:
         statements = split_statements(body.read_string())
         commands: list[Command | None] = list(map(parse_command, statements))
-        for command in commands or [None]:
+        for number, command in enumerate(commands or [None], 1):
             self._cancellation.start_statement(self._settings.statement_timeout_seconds)
             portal = Portal(self._executor.bind_command(command, NO_PARAMETERS))
             self._executor.add_portal("", portal)
+            self._mark_last_statement(number == len(commands))
             columns, formats = self._executor.describe_portal(portal)
             if columns is not None:
                 self._client.write_row_description(columns, formats)
@@ -189,6 +194,7 @@ class Session:
     def _handle_describe(self, body: MessageBody) -> None:
         kind, name = body.read_bytes(1), body.read_string()
         if kind == b"P":
+            self._mark_last_statement(self._client.is_sync_next(name))
             self._client.write_row_description(
                 *self._executor.describe_portal(self._executor.get_portal(name))
             )
@@ -206,6 +212,7 @@ class Session:
 
     def _handle_execute(self, body: MessageBody) -> None:
         portal = self._executor.get_portal(body.read_string())
+        self._mark_last_statement(self._client.is_sync_next())
         self._executor.execute_portal(portal, max(body.read_int32(), 0) or None)
 
     def _handle_close(self, body: MessageBody) -> None:
