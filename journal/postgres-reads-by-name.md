@@ -25,3 +25,12 @@ Tests: `test_table_identity.py`.
 The first version listed the OIDs with `IN`, as lookups already did. The independent tester of this fix found that the planner copies that
 list for each partition: with 3,650 of them, one backend took 3.2 GB. Scans and lookups now search one multirange from a subquery.
 Test: `test_plan_of_a_scan_does_not_repeat_the_oid_list_for_each_partition`.
+
+That tester also suspected what is read before the lock, and the developer reproduced two cases:
+
+| Names are swapped while | Effect | Fix |
+|---|---|---|
+| A repair reads the catalog | It decoded with the other table's types. Beside `char(20)`, a `text` lost its trailing spaces, and beside `json`, a `jsonb` its first character | The types must equal those of the session's catalog |
+| An attached partition's constraint is printed | It named another column, so the partition's rows were lost | It is printed again under the lock, and unused if it differs |
+
+Chunk boundaries are now sampled within `lock_table` too, since another table's need not be in the key's order. That costs two requests for each plan.

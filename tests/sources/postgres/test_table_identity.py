@@ -5,6 +5,7 @@ import pytest
 from crossfeed.model.errors import TransientError
 from crossfeed.sources.postgres.catalog import fetch_catalog
 from crossfeed.sources.postgres.connection import Connection
+from crossfeed.sources.postgres.partition_log import _PARTITION_QUERY
 from crossfeed.sources.postgres.table_identity import lock_table
 from tests.sources.checksum_checks import count_selected_rows, read_table
 from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
@@ -117,3 +118,39 @@ def test_plan_of_a_scan_does_not_repeat_the_oid_list_for_each_partition(database
         with lock_table(connection, catalog, database.describe("parts")) as scope:
             plan = str(connection.query(f"EXPLAIN VERBOSE SELECT FROM public.parts WHERE {scope}"))
     assert plan.count(str(catalog.tables["parts"].leaves[-1].oid)) == 1
+
+
+def test_checksums_do_not_use_the_types_of_a_table_that_had_the_name(orders, table):
+    orders.execute("ALTER TABLE staging.orders ALTER note TYPE char(20)")
+    with orders.replicate(table) as replica:
+        orders.execute(SWAP_SCHEMAS)
+        with pytest.raises(TransientError, match="renamed"):
+            replica.session.create_checksums(table, replica.checkpoint)
+
+
+def test_chunks_are_not_planned_from_a_table_that_had_the_name(orders, table):
+    with orders.replicate(table) as replica:
+        orders.execute(SWAP_SCHEMAS)
+        with pytest.raises(TransientError, match="renamed"):
+            replica.session.plan_backfill(table, replica.checkpoint)
+
+
+def test_attached_partition_is_read_although_columns_were_swapped_before_its_lock(database, monkeypatch):
+    def query_with_swap(connection, statement, *arguments, **options):
+        if statement != _PARTITION_QUERY:
+            return query(connection, statement, *arguments, **options)
+        monkeypatch.undo()
+        database.execute(SWAP_COLUMNS)
+        rows = query(connection, statement, *arguments)
+        database.execute(SWAP_COLUMNS)
+        return rows
+
+    database.execute("""
+        CREATE TABLE orders (amount int PRIMARY KEY, new_amount int) PARTITION BY LIST (amount);
+        CREATE TABLE spare (LIKE orders); INSERT INTO spare VALUES (1, 2)""")
+    query = Connection.query
+    with database.replicate("orders") as replica:
+        monkeypatch.setattr(Connection, "query", query_with_swap)
+        database.execute("ALTER TABLE orders ATTACH PARTITION spare FOR VALUES IN (1)")
+        database.assert_replicated(replica)
+        assert Connection.query is query

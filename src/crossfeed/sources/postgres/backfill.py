@@ -54,6 +54,14 @@ def plan_chunks(
     connection: Connection, table: TableSchema, catalog: Catalog, chunk_row_count: int
 ) -> list[bytes]:
     """Return descriptors of about `chunk_row_count` rows each, or fewer if the captured values are large."""
+    with lock_table(connection, catalog, table, allows_new_partitions=True):
+        bounds = [None, *_sample_boundaries(connection, table, catalog, chunk_row_count), None]
+    return [msgspec.json.encode(KeyRange(1, *pair)) for pair in itertools.pairwise(bounds)]
+
+
+def _sample_boundaries(
+    connection: Connection, table: TableSchema, catalog: Catalog, chunk_row_count: int
+) -> list[list[str]]:
     types = catalog.resolve_column_types(table.name)
     page_count = fetch_page_count(connection, [leaf.oid for leaf in catalog.tables[table.name].leaves])
     fraction = min(1, _DENSITY_SAMPLE_PAGES / max(page_count, 1))
@@ -73,8 +81,7 @@ def plan_chunks(
         "WHERE total > weight AND ceil(total - 1e-9) > ceil(total - weight - 1e-9) ORDER BY total",
         timeout=LONG_TIMEOUT_SECONDS,
     )
-    bounds = [None, *(boundary for (boundary,) in boundaries), None]
-    return [msgspec.json.encode(KeyRange(1, *pair)) for pair in itertools.pairwise(bounds)]
+    return [boundary for (boundary,) in boundaries]
 
 
 def read_rows(connection: Connection, catalog: Catalog, decoder: RowDecoder, descriptor: bytes) -> pa.Table:

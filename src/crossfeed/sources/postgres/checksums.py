@@ -20,7 +20,7 @@ import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import Indexes, Mask, get_array, get_arrays, get_validity, get_values
 from crossfeed.columnar.hashing import Hashes
-from crossfeed.model.errors import DataError
+from crossfeed.model.errors import DataError, TransientError
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.checksums import BUCKET_ROW_COUNT, AddRows, TableChecksums, count_preceding_bounds
@@ -90,6 +90,12 @@ class PostgresChecksums(TableChecksums):
             self._types = catalog.resolve_column_types(table.name)
             sql_types = {name: column_type.sql_type for name, column_type in self._types.items()}
             check_column_types(f"{pool.context.label}: table {table.name!r}", table, sql_types, DataError)
+            captured = get_captured_catalog() if get_captured_catalog else catalog
+            captured_types = captured.resolve_column_types(table.name)
+            if any(self._types[name] != captured_types[name] for name in table.value_names):
+                raise TransientError(
+                    f"{pool.context.label}: table {table.name!r} was renamed or altered as its repair began"
+                )
             self._range_table = msgspec.structs.replace(table, primary_key=table.primary_key[:1])
             self._ranges = [backfill.KeyRange(1, None, None)]
             if table.primary_key and self._types[table.primary_key[0]].wire_format in _ORDERED_FORMATS:

@@ -239,13 +239,17 @@ class PartitionLog:
             )
         except psycopg.errors.InsufficientPrivilege:  # It names a type or a function of another schema.
             constraint = None
-        condition = f"tableoid = {attachment.oid}::oid AND ({constraint or 'true'}) AND "
+        condition = f"tableoid = {attachment.oid}::oid AND "
         condition += format_predicate(connection, decoder.table, decoder.column_types)
         connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
         snapshot = fetch_snapshot(connection)
         if connection.query("SELECT 1 WHERE pg_relation_size(%s::oid) = 0", [attachment.oid]):
             condition = "false"  # The server cannot prune a new child's siblings.
         with lock_table(connection, self._monitor.schema.catalog, decoder.table):
+            # Before the lock, the constraint's column names may have belonged to other columns.
+            [(locked_constraint, _)] = connection.query(_PARTITION_QUERY, [attachment.oid, root_oid])
+            if constraint and constraint == locked_constraint:
+                condition += f" AND ({constraint})"
             for rows in copy_rows(connection, decoder, condition, LONG_TIMEOUT_SECONDS):
                 yield {attachment.table_name: Changes.from_rows(rows)}
         connection.query("COMMIT")
