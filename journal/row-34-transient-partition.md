@@ -27,8 +27,13 @@ That costs one request for each batch. Harmless invalidations skip positions as 
 Tests: `test_no_checkpoint_lacks_a_relation_that_left_before_its_batch_was_checked`, and
 `test_no_checkpoint_lacks_a_further_child_that_left_within_its_batch`.
 
-What remains, as an expected failure: an only child, an `ANALYZE` and a `TRUNCATE` or rewrite, all between two readings. That looks like
-the `TRUNCATE` alone, and skipping for each would stop the shard of a table that is truncated continually.
+In the catalog, an only child, an `ANALYZE` and a `TRUNCATE` or rewrite between two readings look like the `TRUNCATE` alone. Skipping for
+each would stop the shard of a table that is truncated continually. But unlike the row counters, the time of an `ANALYZE` goes straight to
+shared memory (`pgstat_report_analyze`). So a new file now skips positions if that time, or that of the last reset of statistics, has changed
+since the previous new file. That costs one query for each batch with a truncation.
+Tests: `test_only_child_of_a_table_that_is_often_truncated_is_noticed` and `test_late_log_has_checkpoints_with_a_truncation_in_every_batch`.
+
+What remains, as an expected failure: the same without `track_counts`, or on PostgreSQL 14, whose statistics collector is late and can lose reports.
 
 Cost: such a shard's backlog is one version, and is read again if capture fails meanwhile. With a late log, its position
 stands still for the length of the delay after each reconnection.

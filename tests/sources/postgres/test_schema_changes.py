@@ -317,17 +317,44 @@ def test_only_child_that_left_before_an_analyze_is_noticed(database, replica):
         ),
         (f"{CREATE_PARTITION}; INSERT INTO parts VALUES (21)", "DROP TABLE parts_2"),
         (ADD_CHILD.replace("plain", "orders"), "DROP TABLE child; ANALYZE orders"),
-        pytest.param(
-            ADD_CHILD.replace("plain", "orders"),
-            "DROP TABLE child; ANALYZE orders; TRUNCATE orders",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a TRUNCATE"),
-        ),
     ],
 )
 def test_no_checkpoint_lacks_a_relation_that_left_before_its_batch_was_checked(
     database, replica, monkeypatch, join, leave
 ):
     assert_batch_is_skipped(database, replica, monkeypatch, join, leave)
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "ANALYZE plain; TRUNCATE plain",
+        "CLUSTER plain USING plain_pkey; ANALYZE plain",
+        pytest.param(
+            "SET track_counts = off; ANALYZE plain; TRUNCATE plain",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a TRUNCATE"),
+        ),
+    ],
+)
+def test_only_child_of_a_table_that_is_often_truncated_is_noticed(database, monkeypatch, statements):
+    database.require_version(15)
+    database.execute("CREATE TABLE plain (id int PRIMARY KEY)")
+    with database.replicate("plain") as replica:
+        database.execute("TRUNCATE plain")
+        assert_batch_is_skipped(database, replica, monkeypatch, ADD_CHILD, f"DROP TABLE child; {statements}")
+
+
+def test_late_log_has_checkpoints_with_a_truncation_in_every_batch(orders):
+    orders.execute("ALTER TABLE orders SET (autovacuum_enabled = false)")
+    with orders.replicate("orders") as replica:
+        orders.execute("TRUNCATE orders")
+        replica.catch_up()
+        parts = execute_and_read_parts(orders, replica, "TRUNCATE orders")
+        for _ in range(3):
+            next_parts = execute_and_read_parts(orders, replica, "TRUNCATE orders")
+            deliver_parts(replica, parts)
+            assert replica.checkpoint.position.offset == parts[-1].lsn
+            parts = next_parts
 
 
 @pytest.mark.parametrize("parent", ["plain", "first_child"])

@@ -26,6 +26,7 @@ import msgspec
 from crossfeed.model.errors import LogGapError, TableRedefinedError
 from crossfeed.model.predicates import Predicate
 from crossfeed.model.schema import TableSchema
+from crossfeed.sources.postgres.analyze_probe import AnalyzeProbe
 from crossfeed.sources.postgres.catalog import (
     Catalog,
     CatalogColumn,
@@ -167,6 +168,7 @@ class SchemaMonitor:
         self.detaching_xid: int | None = None
         self._removed_oids: set[int] = set()
         self._probe = InvalidationProbe()
+        self._analyze_probe = AnalyzeProbe()
         self._read_at = float("-inf")
         self._log_lsn = 0
         self._verified_lsn = 0  # The accepted catalog shows all DDL that committed before it.
@@ -449,7 +451,9 @@ class SchemaMonitor:
         for name, cause in self._find_redefinitions().items():
             raise TableRedefinedError(self._describe_gap(name, cause))
         names = [table.name for table in self._tables if table.name in self.schema.columns]
-        if any(_may_have_reverted_change(old.tables[name], new.tables[name]) for name in names):
+        if any(
+            self._may_have_reverted_change(connection, old.tables[name], new.tables[name]) for name in names
+        ):
             self._skip_recent_positions(connection)
         for table in self._tables:
             if table.name not in self.schema.columns:
@@ -477,6 +481,15 @@ class SchemaMonitor:
             self.schema.rename_ranges.append((self._verified_lsn, head_lsn))
         else:
             self.min_checkpoint_lsn = head_lsn
+
+    def _may_have_reverted_change(self, connection: Connection, old: CatalogTable, new: CatalogTable) -> bool:
+        """Return whether the table may have had another name, or a child before ANALYZE reset its flag."""
+        if old.name_xmins not in ((), new.name_xmins):
+            return True
+        if new.root.kind != "r" or old.root.xmin in (0, new.root.xmin):
+            return False
+        has_new_file = old.root.file_node != new.root.file_node  # As after TRUNCATE, which changes `xmin`.
+        return not has_new_file or self._analyze_probe.detect_analyze(connection, new.root.oid)
 
     def _may_have_missed_child(self, old: CatalogRelation, new: CatalogRelation) -> bool:
         """Return whether an ordinary table's first child may have joined and left between two readings.
@@ -571,12 +584,6 @@ class SchemaMonitor:
                         name, f"partition {relation.name} was rewritten, and may have been unlogged meanwhile"
                     )
                 self.min_checkpoint_lsn = fetch_head_lsn(connection)
-
-
-def _may_have_reverted_change(old: CatalogTable, new: CatalogTable) -> bool:
-    """Return whether the table may have had another name, or a child before ANALYZE reset `has_subclass`."""
-    is_updated = old.root.xmin not in (0, new.root.xmin) and old.root.file_node == new.root.file_node
-    return old.name_xmins not in ((), new.name_xmins) or (new.root.kind == "r" and is_updated)
 
 
 def _find_kept_oids(old: CatalogTable, new: CatalogTable) -> set[int]:
