@@ -13,5 +13,13 @@ running session stays with it. That does not help while the current primary is d
 repaired as before, which is how an operator goes back on purpose.
 
 Cost: one short connection to each host for each pool, and 2 s for a host that drops packets.
-What remains: a capture that never loses its connection to the former primary, or has no checkpoint from the new one while that is unreachable.
 Test: `test_former_primary_that_is_listed_first_is_not_followed`.
+
+That left a capture which never loses its connection to the former primary. So a thread of each session now probes the hosts every 5 s, and
+another primary ends the session. The next one applies the rules above. A URL with one host is probed too, because a proxy or a DNS name
+moves only new connections. Probing in the log's thread was rejected: a host that drops packets would delay batches by 2 s.
+
+Cost: one short connection to each host every 5 s, and one query on a primary. A former primary that returns as writable now makes views
+`stale` at once, not at the next reconnection. Its timeline does not show which server the application uses.
+What remains: a capture that cannot reach the new primary. Nothing that it can observe differs from a standby's outage, which must not stop it.
+Tests: `test_running_session_notices_a_second_writable_host`, and the two that follow it.

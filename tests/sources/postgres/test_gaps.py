@@ -1,14 +1,17 @@
 import contextlib
 import shutil
+from unittest.mock import Mock
 
 import psycopg
 import pytest
 
 from crossfeed.model.errors import LogGapError, TransientError
+from crossfeed.sources.postgres import blocked_tables, primary_monitor
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 from tests.sources.postgres.database import Database, create_postgres_source, create_standby
+from tests.sources.postgres.test_table_isolation import IsolatingReplica
 from tests.waiting import wait_until
 
 FILL_LOG = "CREATE TABLE other AS SELECT generate_series(1, 100000)"
@@ -110,6 +113,30 @@ def test_failover_to_a_synchronized_standby_has_no_gap(primary, standby):
         for _ in range(2):
             replica.reopen()
             standby.assert_replicated(replica)
+
+
+def test_failover_ends_the_wait_for_a_new_tables_open_writer(primary, standby, monkeypatch):
+    primary.require_version(17)
+    monkeypatch.setattr(blocked_tables, "MAX_WAIT_SECONDS", 0.1)
+    primary.execute("CREATE TABLE rates (id int PRIMARY KEY)")
+    with IsolatingReplica(primary.source, [primary.describe("orders")]) as replica:
+        replica.backfill()
+        synchronize_slot(primary, standby, replica)
+        with contextlib.closing(primary.connect()) as writer:
+            writer.execute("BEGIN; INSERT INTO rates VALUES (1)")
+            replica.tables["rates"] = primary.describe("rates")
+            replica.reopen()
+            replica.catch_up()
+            assert list(replica.table_errors) == ["rates"]
+            wait_for_replay(primary, standby)
+            primary.server.kill()
+        standby.execute("SELECT pg_promote()")
+        replica.source = standby.source
+        replica.reopen()
+        replica.catch_up()
+        assert not replica.table_errors and not replica.table_gaps
+        standby.execute("INSERT INTO rates VALUES (2)")
+        standby.assert_replicated(replica)
 
 
 def test_failover_that_loses_captured_commits_is_a_gap(primary, standby):
@@ -294,8 +321,8 @@ def test_partition_that_was_attached_before_a_crash_is_read(tmp_path):
             assert list(replica.rows["parts"]) == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a new session probes the hosts")
-def test_running_session_notices_a_second_writable_host(primary, tmp_path):
+def test_running_session_notices_a_second_writable_host(primary, tmp_path, monkeypatch):
+    monkeypatch.setattr(primary_monitor, "_PROBE_INTERVAL_SECONDS", 0.1)
     with create_standby(primary, tmp_path / "standby") as server, Database(server.url) as promoted:
         url = primary.url.replace(
             f":{primary.server.port}", f":{primary.server.port},127.0.0.1:{server.port}"
@@ -303,10 +330,35 @@ def test_running_session_notices_a_second_writable_host(primary, tmp_path):
         with primary.replicate("orders", source=create_postgres_source(url)) as replica:
             promoted.execute("SELECT pg_promote()")
             with pytest.raises(TransientError, match="accept writes"):
-                primary.assert_replicated(replica)
+                replica.read_until(lambda: False)
 
 
-def test_former_primary_that_is_listed_first_is_not_followed(primary, tmp_path):
+def test_running_session_notices_that_its_only_host_leads_to_a_new_primary(primary, standby, monkeypatch):
+    monkeypatch.setattr(primary_monitor, "_PROBE_INTERVAL_SECONDS", 0.1)
+    monkeypatch.setenv("PGPORT", str(primary.server.port))  # Like a proxy, it routes only new connections.
+    source = create_postgres_source(primary.url.replace(f":{primary.server.port}", ""))
+    with primary.replicate("orders", source=source) as replica:
+        standby.execute("SELECT pg_promote()")
+        monkeypatch.setenv("PGPORT", str(standby.connection.info.port))
+        with pytest.raises(TransientError, match="accept writes"):
+            replica.read_until(lambda: False)
+
+
+def test_standby_alias_and_unreachable_host_do_not_end_a_session(primary, standby, monkeypatch):
+    monkeypatch.setattr(primary_monitor, "_PROBE_INTERVAL_SECONDS", 0.1)
+    monkeypatch.setattr(primary_monitor, "probe_server", probe := Mock(wraps=primary_monitor.probe_server))
+    with Proxy(primary.server.port) as alias, Proxy(primary.server.port) as unreachable:
+        unreachable.cut("reset")
+        ports = [primary.server.port, unreachable.port, standby.connection.info.port, alias.port]
+        hosts = ",".join(f"{LOOPBACK_HOST}:{port}" for port in ports)
+        source = create_postgres_source(f"postgresql://postgres@{hosts}/postgres?target_session_attrs=any")
+        with primary.replicate("orders", source=source) as replica:
+            replica.read_until(lambda: probe.call_count > len(ports))
+            primary.assert_replicated(replica)
+
+
+def test_former_primary_that_is_listed_first_is_not_followed(primary, tmp_path, monkeypatch):
+    monkeypatch.setattr(primary_monitor, "_PROBE_INTERVAL_SECONDS", 3600)
     with create_standby(primary, tmp_path / "standby") as server, Database(server.url) as promoted:
         url = primary.url.replace(
             f":{primary.server.port}", f":{primary.server.port},127.0.0.1:{server.port}"

@@ -26,6 +26,7 @@ from crossfeed.sources.base import ShardContext
 from crossfeed.sources.rate_limit import ThrottledError, retry_throttled
 
 RESPONSE_TIMEOUT_SECONDS = 10
+OTHER_HOST_TIMEOUT_SECONDS = 2
 LONG_TIMEOUT_SECONDS = 600
 """For requests that scan a sample of a table or wait for the application's open transactions."""
 
@@ -43,10 +44,8 @@ SELECT pg_catalog.set_config('search_path', pg_catalog.concat_ws(',', 'pg_catalo
 SELECT set_config(name, '0', false) FROM pg_settings
 WHERE name IN ('transaction_timeout', 'idle_session_timeout')
 """
-_PRIMARY_QUERY = (
-    "SELECT CASE WHEN NOT pg_is_in_recovery() THEN extract(epoch FROM pg_postmaster_start_time()) END"
-)
-_OTHER_HOST_TIMEOUT_SECONDS = 2
+_SERVER_QUERY = "SELECT extract(epoch FROM pg_postmaster_start_time()), pg_is_in_recovery()"
+_ADDRESS_KEYS = ("host", "hostaddr", "port")
 _RECEIVED_BYTE_COUNT = struct.Struct("128xQ")  # tcpi_bytes_received in Linux's struct tcp_info.
 _CONNECTION_LIMIT_PATTERN = (
     "too many (clients|connections)|connection slots are reserved|exceeds .?max_wal_senders"
@@ -209,6 +208,22 @@ def has_several_hosts(context: ShardContext) -> bool:
     return any("," in parameters.get(key, "") for key in ("host", "hostaddr"))
 
 
+def list_addresses(context: ShardContext) -> list[dict[str, str]]:
+    """Resolve the URL's hosts, and return the libpq parameters that select each address."""
+    attempts = conninfo_attempts(_parse_url(context))
+    return [{key: str(attempt.get(key, "")) for key in _ADDRESS_KEYS} for attempt in attempts]
+
+
+def probe_server(
+    context: ShardContext, cancelled: threading.Event, **overrides: Any
+) -> tuple[object, dict[str, str]]:
+    """Return the start time of a new connection's server, or None for a standby, and its address."""
+    with closing(_open_connection(context, cancelled, **overrides)) as connection:
+        [(start_time, is_standby)] = connection.query(_SERVER_QUERY)
+        address = {key: str(getattr(connection.info, key)) for key in _ADDRESS_KEYS}
+    return None if is_standby else start_time, address
+
+
 def _sort_hosts(context: ShardContext, cancelled: threading.Event) -> dict[str, str]:
     """Return the libpq parameters that list the URL's hosts with the primary first.
 
@@ -217,18 +232,15 @@ def _sort_hosts(context: ShardContext, cancelled: threading.Event) -> dict[str, 
     primaries: dict[object, dict[str, str]] = {}  # By start time, since a server can have several addresses.
 
     def probe_host(**overrides: Any) -> dict[str, str]:
-        with closing(_open_connection(context, cancelled, **overrides)) as connection:
-            info, [(start_time,)] = connection.info, connection.query(_PRIMARY_QUERY)
-            address = {"host": info.host, "hostaddr": info.hostaddr, "port": str(info.port)}
-            return primaries.setdefault(start_time, address) if start_time else address
+        start_time, address = probe_server(context, cancelled, **overrides)
+        return primaries.setdefault(start_time, address) if start_time else address
 
     addresses = [probe_host()]
-    for attempt in conninfo_attempts(parameters := _parse_url(context)):
-        address = {key: str(attempt.get(key, "")) for key in addresses[0]}
+    for address in list_addresses(context):
         if any(value not in ("", addresses[0][key]) for key, value in address.items()):
             addresses.append(address)
             with suppress(CrossfeedError, psycopg.Error):
-                probe_host(connect_timeout=_OTHER_HOST_TIMEOUT_SECONDS, **address)
+                probe_host(connect_timeout=OTHER_HOST_TIMEOUT_SECONDS, **address)
     if len(primaries) > 1:
         names = " and ".join(f"{item['host']}:{item['port']}" for item in primaries.values())
         raise TransientError(
@@ -236,7 +248,8 @@ def _sort_hosts(context: ShardContext, cancelled: threading.Event) -> dict[str, 
             "Stop the one that the application does not use, or remove it from the URL.",
         )
     host_lists = {key: ",".join(address[key] for address in addresses) for key in addresses[0]}
-    return host_lists | ({"load_balance_hosts": "disable"} if "load_balance_hosts" in parameters else {})
+    is_balanced = "load_balance_hosts" in _parse_url(context)
+    return host_lists | ({"load_balance_hosts": "disable"} if is_balanced else {})
 
 
 def _parse_url(context: ShardContext) -> dict[str, Any]:
@@ -290,7 +303,7 @@ class ConnectionPool:
         self.context = context
         self.cancelled = threading.Event()
         self._idle: list[Connection] = []
-        self._server_start_time: object = None
+        self.server_start_time: object = None
         self._host_parameters: dict[str, str] = {}
         self._lock = threading.Lock()
         self._reserved: list[Connection] = []
@@ -352,10 +365,10 @@ class ConnectionPool:
                 "Upgrade the server to PostgreSQL 14 or later.",
             )
         # During a failover the URL can lead to two primaries, and an LSN of one says nothing about the other.
-        [(start_time,)] = connection.query("SELECT pg_postmaster_start_time()")
+        [(start_time, _)] = connection.query(_SERVER_QUERY)
         with self._lock:
-            self._server_start_time = self._server_start_time or start_time
-        if start_time != self._server_start_time:
+            self.server_start_time = self.server_start_time or start_time
+        if start_time != self.server_start_time:
             raise TransientError(
                 f"{self.context.label}: the URL leads to another server, or it has restarted"
             )

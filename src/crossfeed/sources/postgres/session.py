@@ -43,6 +43,7 @@ from crossfeed.sources.postgres.moved_rows import Key, MovedRows
 from crossfeed.sources.postgres.opaque_values import print_values
 from crossfeed.sources.postgres.partition_log import PartitionLog, discard_empty_partitions
 from crossfeed.sources.postgres.pgoutput import BEGIN, INSERT, RELATION, LogPart, Messages
+from crossfeed.sources.postgres.primary_monitor import PrimaryMonitor
 from crossfeed.sources.postgres.publication import publish_generated_columns, remove_unpublishable_tables
 from crossfeed.sources.postgres.replication import connect_replication
 from crossfeed.sources.postgres.restores import Marker, check_restore, emit_marker
@@ -124,8 +125,10 @@ class PostgresSession(SourceSession):
         self._lookups = Lookups(
             self._pool, self._keeper, self._monitor.schema, self._generation, request.chunk_row_count
         )
+        self._primary_monitor = PrimaryMonitor(self._pool)
 
     def read_log(self, duration: float) -> LogBatch:
+        self._primary_monitor.check_primary()
         with translate_errors(self._context):
             self._update_marker()
             if self._checkpoint:
