@@ -22,8 +22,36 @@ columns, and fails again after the join. A column that another part of the subqu
 
 Cost: the condition is evaluated several times for each outer row. Stored plans are unchanged.
 
-Open: `r.valid_from <= o.created_at ORDER BY r.valid_from DESC LIMIT 1` also stores each order with all earlier rates, as the input of the
-ranking. Avoiding that takes an as-of join with an ordered index, which is a new operator, and was not attempted.
-
-Tests: `test_correlated_subquery_stores_no_product` in `tests/engine/test_join_memory.py` has these cases, and the last is expected to fail. The regressions
+Tests: `test_correlated_subquery_stores_no_product` in `tests/engine/test_join_memory.py` has these cases. The regressions
 are in `test_unmatched_row_errors.py` and `test_partial_mirrors.py` beside it.
+
+## The latest rate
+
+`r.valid_from <= o.created_at ORDER BY r.valid_from DESC LIMIT 1` stored each order with all earlier rates, as the input of the ranking.
+
+Fix: that stage has a `MatchLimit`, and stores only a prefix of each domain row's matches. `engine/limited_join.py` has the argument. The later stages
+and stored plans are unchanged. `EXISTS` and a single minimum or maximum had the same mistake, and have the same fix.
+
+In one process, with 1,000 rates for each of 10 lanes (one run each):
+
+| Orders | Plan | Load | Update of all rates | Update of one rate | Peak memory |
+|---|---|---|---|---|---|
+| 10,000 | Before | 9.3 s | 20 s | 0.03 s | 5,307 MiB |
+| 10,000 | After | 2.0 s | 2.9 s | 0.05 s | 416 MiB |
+| 100,000 | After | 13 s | 40 s | 0.04 s | 866 MiB |
+
+Rejected:
+
+- An as-of join with an ordered index. It would take less time, but covers neither further conditions nor other orders.
+- A prefix for each range, with the domain on either side. After a change of the worker count, a range could hold matches without their prefix.
+  So the domain drives, and the table's hot keys are not spread.
+
+Failed: always letting the domain drive. In 2 of 124 random views, an error cell in the larger table's key then blocked although a fallible
+filter excluded its row. Such a join keeps its sides, and so its product.
+
+Cost: time is still that of all key matches. A domain row that loses its whole prefix is joined again, so deleting the two rows that rank first
+for every order of a lane tests all its pairs. A table that is larger than the outer one is now copied, by its key. Fewer errors are counted.
+
+Open, with expected failures: a sum or a count, and a subquery with a join of its own.
+
+Tests: `tests/engine/test_match_limits.py`.

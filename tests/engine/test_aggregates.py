@@ -76,8 +76,8 @@ def test_deleting_the_first_rows_again_and_again_does_not_sort_their_group_again
         sorted_counts.append(len(arrays[0]))
         return sort_columns(arrays, directions)
 
-    sort_columns, sorted_counts = top_rows._sort_columns, []
-    monkeypatch.setattr(top_rows, "_sort_columns", count_sorted_rows)
+    sort_columns, sorted_counts = top_rows.sort_columns, []
+    monkeypatch.setattr(top_rows, "sort_columns", count_sorted_rows)
     view = ReadingsView("SELECT id FROM db.readings ORDER BY id LIMIT 1")
     view.cluster = LocalCluster(view.plan, 1)
     view.apply_rows([(index, 0, 0.0) for index in range(20_000)])

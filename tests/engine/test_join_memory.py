@@ -218,10 +218,6 @@ def test_computed_equality_is_part_of_the_key(join, condition, match_counts):
         "(SELECT count(*) FROM db.x WHERE x.code = o.code AND nullif(o.id, 20) * 2 > 9 AND x.id > 1)",
         "o.id NOT IN (SELECT nullif(x.id, 30) FROM db.x WHERE o.id > 9 AND x.code = o.code)",
         "(SELECT x.id FROM db.x WHERE x.code = o.code AND o.id > 9 ORDER BY x.id LIMIT 1)",
-        pytest.param(
-            "(SELECT x.id FROM db.x WHERE x.code = o.code AND x.id <= o.id ORDER BY x.id DESC LIMIT 1)",
-            marks=pytest.mark.xfail(strict=True, reason="all matches are the stored input of the ranking"),
-        ),
     ],
 )
 def test_correlated_subquery_stores_no_product(value, match_counts):

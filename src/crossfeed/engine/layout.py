@@ -227,7 +227,8 @@ def _build_lineage_layout(stage: Stage, layouts: Mapping[str, RelationLayout]) -
     """Return None if no expression decides which rows the stage has, or where they are stored."""
     outputs = {output.column.name: output for output in stage.outputs}
     partition_key = [outputs[name] for name in stage.partition_by]
-    if not stage.has_conditions and all(output.expression.is_column for output in partition_key):
+    is_selective = stage.has_conditions or stage.match_limit
+    if not is_selective and all(output.expression.is_column for output in partition_key):
         return None
     row_ids = [Column("", "BIGINT")] * _count_keys(stage, list_conditional_inputs(stage), layouts)
     return build_layout([*row_ids, *(item.column for item in partition_key)], layouts[stage.name].key_count)

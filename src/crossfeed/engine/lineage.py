@@ -31,6 +31,29 @@ class Lineage:
         relation.create_index(relation.key_names)
         for right in filter(reader.is_selective, reader.joins):
             relation.create_index(self._get_prefix_key(right + 1)[1])
+        for index in reader.stage.key_inputs if reader.stage.match_limit else ():
+            relation.create_index(self._get_row_id_names(index))
+
+    def find_entries(self, input_index: int, slots: Indexes) -> Indexes:
+        """Return the slots in `relation` of the unchanged tuples that have `slots` of one key input."""
+        rows = self._reader.relations[input_index]
+        row_ids = rows.read_columns(rows.key_names, slots)
+        return self.relation.probe(self._get_row_id_names(input_index), row_ids, UNCHANGED)[1]
+
+    def read_unchanged_rows(self, entries: Indexes) -> Tuples:
+        """Return each key input's slots for the slots `entries` of `relation`, with -1 for a changed row."""
+        tuples = []
+        for index in self._reader.stage.key_inputs:
+            rows = self._reader.relations[index]
+            row_ids = self.relation.read_columns(self._get_row_id_names(index), entries)
+            indexes, slots = rows.probe(rows.key_names, row_ids, UNCHANGED)
+            tuples.append(np.full(len(entries), -1))
+            tuples[-1][indexes] = slots
+        return tuples
+
+    def delete_tuples_of_deleted_rows(self) -> None:
+        for index in self._reader.stage.key_inputs:
+            self.relation.delete_slots(self.find_entries(index, self._reader.relations[index].deleted))
 
     def find_prefixes(self, tuples: Tuples) -> Mask:
         """Return which `tuples` of the first inputs are the start of a tuple that existed before the step."""
@@ -79,6 +102,9 @@ class Lineage:
         return inputs, self.relation.key_names[
             : sum(self._reader.layouts[index].key_count for index in inputs)
         ]
+
+    def _get_row_id_names(self, input_index: int) -> tuple[str, ...]:
+        return self._get_prefix_key(input_index + 1)[1][len(self._get_prefix_key(input_index)[1]) :]
 
     def _find_tuples(self, tuples: Tuples) -> tuple[Indexes, Indexes]:
         rows, slots = self.relation.probe(self.relation.key_names, self._reader.read_keys(tuples), UNCHANGED)

@@ -69,6 +69,7 @@ def find_spreadable_relations(plan: Plan) -> set[str]:
         for name in [stage.inputs[index]]
         if uses.count(name) == 1
         and not has_unique_key[name]
+        and not (index and stage.match_limit)
         and (key := plan.get_partition_key(name))
         and _is_padding_decided_by(key, stage, index)
     }

@@ -53,8 +53,12 @@ def _build_null_causes(tuples: Tuples) -> pa.Array:
 class TupleEvaluator:
     """For one step. Arguments named `input_causes` say, by input, why each tuple's match is unknown."""
 
-    def __init__(self, reader: TupleReader, evaluator: ExpressionEvaluator) -> None:
+    def __init__(
+        self, reader: TupleReader, evaluator: ExpressionEvaluator, outputs: Sequence[Output] | None = None
+    ) -> None:
+        """`outputs` are evaluated instead of those of the stage."""
         self._reader = reader
+        self._outputs = reader.stage.outputs if outputs is None else outputs
         self._stage = reader.stage
         self._evaluator = evaluator
         self._has_failed_match = False
@@ -86,7 +90,7 @@ class TupleEvaluator:
     def evaluate_tuples(self, tuples: Tuples) -> EvaluatedTuples:
         if not self._may_have_errors(tuples):
             with suppress(DataError):
-                return self.evaluate_without_errors(tuples, self._stage.outputs)
+                return self.evaluate_without_errors(tuples, self._outputs)
         return self._evaluate_with_errors(tuples)
 
     def find_errors(self, tuples: Tuples) -> tuple[Tuples, pa.Array]:
@@ -94,7 +98,7 @@ class TupleEvaluator:
         result = None
         if not self._may_have_errors(tuples):
             with suppress(DataError):
-                computed = [output for output in self._stage.outputs if not output.expression.is_column]
+                computed = [output for output in self._outputs if not output.expression.is_column]
                 result = self.evaluate_without_errors(tuples, computed)
         result = result or self._evaluate_with_errors(tuples)
         return result.tuples, result.causes
@@ -139,7 +143,7 @@ class TupleEvaluator:
             )
             causes = pc.coalesce(causes, filter_causes)
         masks, arrays, cell_errors = get_validity(causes) * EXISTENCE_BIT, [], []
-        for index, output in enumerate(self._stage.outputs):
+        for index, output in enumerate(self._outputs):
             unknown = self._find_argument_causes(output.expression, tuples, input_causes)
             values, cell_causes = self._evaluate_output(output, tuples, is_kept, unknown)
             cell_errors.append(get_validity(cell_causes))

@@ -159,6 +159,16 @@ class Output(msgspec.Struct, frozen=True):
     expression: Expression
 
 
+class MatchLimit(msgspec.Struct, frozen=True):
+    """The readers of a stage need only the first `count` results of each row of its input 0.
+
+    The stage is one inner join, and may omit the others. `order` is as in `TopRows`, but ties are arbitrary.
+    """
+
+    order: tuple[tuple[str, str], ...]
+    count: int
+
+
 class Stage(msgspec.Struct, frozen=True, tag=True):
     """`SELECT outputs FROM inputs[0] JOIN inputs[1] JOIN ... WHERE filter`, joined left to right.
 
@@ -188,6 +198,7 @@ class Stage(msgspec.Struct, frozen=True, tag=True):
     partition_by: tuple[str, ...] = ()
     cancels_updates: bool = False
     placement: Placement = "join"
+    match_limit: MatchLimit | None = None
 
     @property
     def columns(self) -> tuple[Column, ...]:

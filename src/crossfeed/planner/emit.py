@@ -55,6 +55,17 @@ def _find_ranked_row_key(
     return () if source.joins else _find_ranked_row_key(source.inputs[0], is_ranked)
 
 
+def _is_driver(relation: Scan | Derived | Exchange) -> bool:
+    if isinstance(relation, Exchange):
+        return _is_driver(relation.source.inputs[0])
+    return isinstance(relation, Derived) and relation.is_driver
+
+
+def _can_limit_matches(pipeline: Pipeline) -> bool:
+    joins = [(join.kind, join.condition, join.is_unique) for join in pipeline.joins]
+    return joins == [("inner", None, False)] and _is_driver(pipeline.inputs[0])
+
+
 class _Emitter:
     def __init__(self) -> None:
         self.stages: list[Stage | Operation] = []
@@ -170,8 +181,11 @@ class _Emitter:
         else:
             assert isinstance(relation, Projection)
             outputs = [item for item in relation.source.outputs if relation.variables[item[0]] not in unused]
-            stage = self.build_stage(build_pipeline(relation.source.root), outputs, relation.partition_by, "")
+            pipeline = build_pipeline(relation.source.root)
+            stage = self.build_stage(pipeline, outputs, relation.partition_by, "")
             stage = replace(stage, placement="group" if relation.partition_by else "local")
+            if _can_limit_matches(pipeline):
+                stage = replace(stage, match_limit=relation.match_limit)
         return self._derived_names.setdefault((relation, unused), self._add_stage(stage))
 
     def _count_branches(self, relation: str) -> int:

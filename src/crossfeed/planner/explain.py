@@ -60,6 +60,10 @@ def _format_stage(stage: Stage, plan: Plan) -> list[str]:
         )
     if stage.filter:
         lines.append(f"  where {_format_expression(stage.filter)}")
+    if stage.match_limit:
+        lines.append(
+            f"  only the matches that can be among the first {stage.match_limit.count} of a row of t0"
+        )
     for output in stage.outputs:
         column = output.column
         lines.append(

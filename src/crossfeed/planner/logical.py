@@ -10,7 +10,7 @@ from dataclasses import KW_ONLY, dataclass, replace
 from typing import ClassVar, Literal
 
 from crossfeed.model.operations import Operation
-from crossfeed.model.plan import ROW_ID_COLUMN
+from crossfeed.model.plan import ROW_ID_COLUMN, MatchLimit
 from crossfeed.model.schema import TableDescription
 from crossfeed.planner.scalar import Scalar, Variable
 
@@ -54,6 +54,8 @@ class Derived:
     Attributes:
         indicator: A variable that is never NULL.
         optional: The variables that are left out unless the reader uses them.
+        is_repeating_domain: Whether it is the domain of a subquery, and has many rows for each join key.
+        is_driver: Whether it should be the left side of its join, which a `MatchLimit` requires.
     """
 
     label: ClassVar[str] = "a subquery"
@@ -63,6 +65,8 @@ class Derived:
     _: KW_ONLY
     optional: frozenset[Variable] = frozenset()
     is_projected: bool = False
+    is_repeating_domain: bool = False
+    is_driver: bool = False
 
     @property
     def primary_key(self) -> tuple[Variable, ...]:
@@ -75,10 +79,14 @@ class Derived:
 
 @dataclass(frozen=True, eq=False)
 class Projection(Derived):
-    """The stored outputs of `source`, which have the names of `variables`, grouped by `partition_by`."""
+    """The stored outputs of `source`, which have the names of `variables`, grouped by `partition_by`.
+
+    `match_limit` says which matches of each row of the relation that `is_driver` all readers need.
+    """
 
     source: "LogicalView"
     partition_by: tuple[str, ...]
+    match_limit: MatchLimit | None = None
 
 
 @dataclass(frozen=True, eq=False)

@@ -15,6 +15,7 @@ from crossfeed.engine.delta_join import DeltaJoin
 from crossfeed.engine.error_causes import sample_recorded_errors
 from crossfeed.engine.hot_keys import HotKeyJoin
 from crossfeed.engine.layout import FACT_ERRORS_NAME, get_lineage_name
+from crossfeed.engine.limited_join import LimitedJoin
 from crossfeed.engine.lineage import Lineage
 from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
 from crossfeed.engine.partitioning import assign_group_partitions, assign_partitions, hash_groups
@@ -67,14 +68,17 @@ class JoinOperator(Operator):
         join = DeltaJoin(reader, self._state.evaluator, self._lineage, step.max_join_growth)
         key_column_count = 1 + self._layout.key_count
         select_own_tuples = self._hot_keys.select_own_tuples
-        deleted = select_own_tuples(join.find_deleted_candidates())
         if self._lineage:
-            self._lineage.delete_tuples(deleted)
-            tuples = self._lineage.select_new_tuples(select_own_tuples(join.find_added()))
+            if self._stage.match_limit:
+                tuples = LimitedJoin(reader, self._state.evaluator, self._lineage).update_prefixes()
+            else:
+                self._lineage.delete_tuples(select_own_tuples(join.find_deleted_candidates()))
+                tuples = self._lineage.select_new_tuples(select_own_tuples(join.find_added()))
             added = join.evaluator.evaluate_tuples(tuples)
             self._lineage.delete_keys(added.tuples)
             deleted_keys, deleted_values = self._lineage.read_deleted()
         else:
+            deleted = select_own_tuples(join.find_deleted_candidates())
             added = join.evaluator.evaluate_tuples(select_own_tuples(join.find_added()))
             deleted_keys = self._hot_keys.read_keys(reader, deleted)
             deleted_values = [

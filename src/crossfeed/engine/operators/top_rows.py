@@ -14,7 +14,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.columnar.arrays import Indexes, Mask, find_members, get_validity, get_values, normalize_key
+from crossfeed.columnar.arrays import Indexes, Mask, find_members
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.columnar.indexed_table import ANY_STATE, NO_SLOTS, IndexedTable
 from crossfeed.engine.error_causes import (
@@ -27,6 +27,7 @@ from crossfeed.engine.layout import ERROR_MASK_COLUMN, GROUP_HASH_COLUMN
 from crossfeed.engine.operators.base import LocalOperator, RangeState
 from crossfeed.engine.relation import AFTER_STEP, UNCHANGED
 from crossfeed.engine.sorted_runs import SortedRuns
+from crossfeed.engine.sorting import compute_ranks, sort_columns
 from crossfeed.model.deltas import Delta
 from crossfeed.model.operations import TopRows
 from crossfeed.model.row_errors import ErrorSample
@@ -44,23 +45,6 @@ class _Ranking(NamedTuple):
     slots: Indexes = NO_SLOTS
     ranks: Indexes = NO_SLOTS
     capacities: Indexes = NO_SLOTS
-
-
-def _compute_ranks(sorted_group_ids: Indexes) -> Indexes:
-    return np.arange(len(sorted_group_ids)) - np.searchsorted(sorted_group_ids, sorted_group_ids)
-
-
-def _sort_columns(arrays: Sequence[pa.Array], directions: Sequence[str]) -> Indexes:
-    """Return the row numbers in DuckDB's order of `arrays`, each of which has one of the SQL `directions`."""
-    columns, sort_keys = {}, []
-    for index, (array, direction) in enumerate(zip(arrays, directions, strict=True)):
-        if pa.types.is_floating(array.type):  # Arrow sorts NaN beside NULL, and DuckDB as the largest number.
-            bits = get_values(normalize_key(array)).view(np.int64)
-            array = pa.array(bits ^ (bits >> 63 & 2**63 - 1), mask=~get_validity(array))
-        columns[str(index)] = array
-        order = "descending" if direction.startswith("DESC") else "ascending"
-        sort_keys.append((str(index), order, "at_start" if direction.endswith("FIRST") else "at_end"))
-    return pc.sort_indices(pa.record_batch(columns), sort_keys).to_numpy().astype(np.int64)
 
 
 class TopRowsOperator(LocalOperator):
@@ -150,7 +134,7 @@ class TopRowsOperator(LocalOperator):
         for group_hash in np.unique(row_hashes[is_short & is_large]).tolist():
             self._runs.add_group(group_hash, self._find_rows(pa.array([group_hash], pa.uint64())))
         group_ids = group_ids[is_known]
-        return _Ranking(slots[is_known], _compute_ranks(group_ids), capacities[last_rows[group_ids]])
+        return _Ranking(slots[is_known], compute_ranks(group_ids), capacities[last_rows[group_ids]])
 
     def _rank_groups(self, hashes: pa.Array) -> _Ranking:
         limit, parts = self._operation.limit, [NO_SLOTS]
@@ -168,7 +152,7 @@ class TopRowsOperator(LocalOperator):
         excess_counts = np.sqrt(sizes).astype(np.int64)
         excess_counts[group_ids[order < sum(map(len, parts))]] = _INDEXED_EXCESS_ROW_COUNT
         capacities = (limit + excess_counts) * (sizes > limit + _MIN_CACHED_EXCESS_ROW_COUNT)
-        return _Ranking(slots[order], _compute_ranks(group_ids), capacities[group_ids])
+        return _Ranking(slots[order], compute_ranks(group_ids), capacities[group_ids])
 
     def _find_rows(self, hashes: pa.Array) -> Indexes:
         return self._input.probe(_HASH_INDEX, [hashes], AFTER_STEP)[1]
@@ -181,7 +165,7 @@ class TopRowsOperator(LocalOperator):
         group_ids, _ = assign_group_ids_by_hash(arrays[:key_count])
         keys = map(self._evaluator.compute_sort_keys, arrays[key_count : len(names)], self._order_types)
         first_keys = 2 * group_ids - self._find_deferred_errors(slots)
-        order = _sort_columns([pa.array(first_keys), *keys, *arrays[len(names) :]], self._directions)
+        order = sort_columns([pa.array(first_keys), *keys, *arrays[len(names) :]], self._directions)
         return order, group_ids[order]
 
     def _read_hashes(self, slots: Indexes) -> np.ndarray:

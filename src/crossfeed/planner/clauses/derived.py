@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 from typing import Literal
 
 from crossfeed.model.operations import Accumulator, Aggregate, TopRows, UnionAll, Unnest
+from crossfeed.model.plan import MatchLimit
 from crossfeed.model.row_errors import OWN_ERROR_BIT_COUNT
 from crossfeed.model.types import get_carried_type
 from crossfeed.planner.emit import make_unique_name
@@ -56,6 +57,11 @@ def build_aggregate(
     values |= _pass_variables(block.scans[0].indicator for call in calls if call.function == "value")
     rows = _build_projection(block, values)
     key_names = tuple(map(rows.get_name, keys))
+    if is_projected and len(calls) <= 2:  # Only the group's existence and its first row in one order matter.
+        sort_names = tuple(
+            (rows.get_name(arguments[key]), item) for call in calls for key, item in call.order
+        )
+        rows = _limit_matches(rows, keys.values(), MatchLimit(sort_names, 1))
 
     def group_rows(inputs: Sequence[Derived], variables: Iterable[Variable], operation: Aggregate) -> Applied:
         named = _name_variables(variables, {name: rows.variables[name] for name in operation.partition_by})
@@ -114,6 +120,7 @@ def build_top_rows(
     optional = frozenset(passed).difference(values)
     rows = _build_projection(block, values | _pass_variables(passed), partition_by, optional)
     sort_names = tuple((rows.get_name(variable), direction) for variable, direction in sort_keys)
+    rows = _limit_matches(rows, keys, MatchLimit(sort_names, limit))
     operation = TopRows(
         partition_by=rows.partition_by,
         order=sort_names,
@@ -191,6 +198,18 @@ def _build_first_rows(
         Block((rows,)), [*key_values, part], order, passed, 1, reports_errors=reports_errors
     )
     return build_top_rows(Block((candidates,)), key_values, order, passed, 1, reports_errors=reports_errors)
+
+
+def _limit_matches(rows: Projection, keys: Iterable[Scalar], limit: MatchLimit) -> Projection:
+    """Give `rows` the `limit` if they join one table to a domain that determines their group `keys`."""
+    block, variables = rows.source.root, {variable for key in keys for variable in key.variables}
+    assert isinstance(block, Block)
+    match block.scans:
+        case [table, Derived(is_repeating_domain=True) as domain] if len(block.list_all_scans()) == 2:
+            if variables.issubset(domain.variables.values()):
+                block = Block((table, replace(domain, is_driver=True)), block.steps)
+                return replace(rows, source=replace(rows.source, root=block), match_limit=limit)
+    return rows
 
 
 def _build_projection(

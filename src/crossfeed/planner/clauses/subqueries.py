@@ -73,6 +73,8 @@ def decorrelate_block(
     )
     values |= {Variable("key", key.type): key for key, _ in keys if not key.variable}
     domain = build_aggregate(_split_correlated(enclosing)[0], values, {})
+    compared = enclosing.variables.intersection(values) - {outer.variable for outer, _ in pairs}
+    domain = replace(domain, is_repeating_domain=bool(compared))
     return Block((*block.scans, domain), tuple(steps)), keys
 
 

@@ -13,6 +13,7 @@ from crossfeed.planner.logical import (
     LeftJoin,
     LogicalView,
     Predicate,
+    Projection,
     Scan,
     rewrite_blocks,
 )
@@ -57,4 +58,7 @@ def _set_limit(scan: Scan | Derived, predicates: list[Predicate]) -> Scan | Deri
             f"a LIMIT or a window function (OVER) that does not select at most {_MAX_LIMIT:,} rows",
             "Add QUALIFY row_number() OVER (...) <= N, or number the rows in the queries that read the view.",
         )
-    return replace(scan, operation=msgspec.structs.replace(scan.operation, limit=min(limits)))
+    [rows] = scan.inputs
+    if isinstance(rows, Projection) and rows.match_limit:
+        rows = replace(rows, match_limit=msgspec.structs.replace(rows.match_limit, count=min(limits)))
+    return replace(scan, inputs=(rows,), operation=msgspec.structs.replace(scan.operation, limit=min(limits)))

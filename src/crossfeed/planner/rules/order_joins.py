@@ -116,9 +116,28 @@ class _JoinOrderer:
         self._trees[pipeline] = tree
         return pipeline
 
-    def _rank_candidate(self, candidate: _Candidate) -> tuple[int, int, int]:
+    def _rank_candidate(self, candidate: _Candidate) -> tuple[bool, int, int, int]:
         cost = rank_join(candidate.left, candidate.right, candidate.pairs, self._is_selective(candidate))
-        return -candidate.left.estimated_row_count, self._pipelines.index(candidate.left), cost
+        left = candidate.left
+        return (
+            not self._allows_match_limit(candidate),
+            -left.estimated_row_count,
+            self._pipelines.index(left),
+            cost,
+        )
+
+    def _allows_match_limit(self, join: _Candidate) -> bool:
+        """Return whether `join` has the relation that `is_driver` on its left, and may be preferred for that.
+
+        An error in a right key blocks at once, so it may not if a pending filter could exclude that row.
+        """
+        drivers = (scan for scan in self._scans if isinstance(scan, Derived) and scan.is_driver)
+        if not (join.is_many_to_many and any(scan.indicator in join.left.input_indexes for scan in drivers)):
+            return False
+        conditions = (step.condition for step in self._steps if isinstance(step, Predicate))
+        return not any(map(join.right.can_evaluate, conditions)) or not any(
+            _can_have_errors(pair.right, join.right) for pair in join.pairs
+        )
 
     def _is_premature(self, join: _Candidate) -> bool:
         """Return whether `join` multiplies rows, and a condition on them needs a table that is not joined."""
@@ -301,6 +320,14 @@ class _JoinOrderer:
         if len(self._pipelines) > 1:
             scans = [s for s in self._scans if s.indicator not in self._pipelines[0].input_indexes]
         return scans[0]
+
+
+def _can_have_errors(key: Scalar, side: Pipeline) -> bool:
+    return key.is_fallible or any(
+        not isinstance(relation, Scan) or variable.name in relation.table.fallible_columns
+        for variable in key.variables
+        for relation in [side.inputs[side.input_indexes[variable]]]
+    )
 
 
 def _list_later_keys(edges: Sequence[_Edge], side: Pipeline, other: Pipeline) -> list[Scalar]:

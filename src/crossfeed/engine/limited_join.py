@@ -1,0 +1,139 @@
+"""The delta rule of a stage with a `MatchLimit`, whose stored rows do not grow with the number of matches.
+
+Invariant: for each left row, the lineage has a *prefix* of its results in `MatchLimit.order`, which is
+either all of them or at least `MatchLimit.count`. So each reader has the same result as with all of them.
+Results whose existence or order is unknown sort first, so a reader receives one of them if there is any.
+
+Without the deleted tuples, and with the new results that sort before its last remaining tuple, a prefix is
+still a prefix. A left row is joined again only if that one is too short. One spare tuple is stored, so that
+an update of the first match usually needs no such join.
+
+This requires all matches of a left row in that row's range, so the right input's hot keys are not spread.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Indexes, compare_arrays, find_members, normalize_key
+from crossfeed.columnar.hashing import hash_columns
+from crossfeed.columnar.indexed_table import NO_SLOTS
+from crossfeed.engine.error_causes import EXISTENCE_BIT, get_column_bit
+from crossfeed.engine.expressions import ExpressionEvaluator
+from crossfeed.engine.lineage import Lineage
+from crossfeed.engine.relation import AFTER_STEP, UNCHANGED
+from crossfeed.engine.sorting import compute_ranks, sort_columns
+from crossfeed.engine.tuple_evaluator import TupleEvaluator
+from crossfeed.engine.tuples import TupleReader, Tuples, concatenate_tuples, pad_tuples, take_tuples
+
+_SPARE_TUPLE_COUNT = 1
+
+
+class LimitedJoin:
+    """For one step of a stage that is one inner join."""
+
+    def __init__(self, reader: TupleReader, evaluator: ExpressionEvaluator, lineage: Lineage) -> None:
+        assert reader.stage.match_limit
+        self._reader = reader
+        self._evaluator = evaluator
+        self._lineage = lineage
+        self._limit = reader.stage.match_limit.count
+        self._capacity = self._limit + _SPARE_TUPLE_COUNT
+        self._order = reader.stage.match_limit.order
+        self._deciding_order = [item for item in self._order if item[0] != reader.tie_breaker_name]
+        self._deciding_bits = EXISTENCE_BIT | sum({*map(get_column_bit, range(len(self._deciding_order)))})
+        self._outputs = {output.column.name: output for output in reader.stage.outputs}
+
+    def update_prefixes(self) -> Tuples:
+        """Delete from the lineage the tuples that leave the prefixes, and return those that enter them."""
+        self._lineage.delete_tuples_of_deleted_rows()
+        new = self._select_first_results(self._iterate_added_matches())
+        shortened = self._lineage.read_unchanged_rows(self._lineage.relation.deleted)[0]
+        left_slots = np.union1d(new[0], shortened[shortened >= 0])
+        entries = self._lineage.find_entries(0, left_slots)
+        stored = self._lineage.read_unchanged_rows(entries)
+
+        prefixes = self._merge_prefixes(stored, new)
+        complete = prefixes[0][compute_ranks(prefixes[0]) == self._limit - 1]
+        incomplete = np.append(
+            left_slots[~find_members(left_slots, complete)], self._reader.relations[0].added
+        )
+        prefixes = concatenate_tuples(
+            [
+                take_tuples(prefixes, find_members(prefixes[0], complete)),
+                self._select_first_results(self._iterate_all_matches(incomplete)),
+            ]
+        )
+        stored_ids, prefix_ids = self._compute_pair_ids(stored), self._compute_pair_ids(prefixes)
+        self._lineage.relation.delete_slots(entries[~find_members(stored_ids, prefix_ids)])
+        return take_tuples(prefixes, ~find_members(prefix_ids, stored_ids))
+
+    def _iterate_added_matches(self) -> Iterator[Tuples]:
+        """Yield batches of the key matches between unchanged left rows and added right rows."""
+        slots = self._reader.relations[1].added
+        keys = self._reader.right_indexes[1].read_keys(slots)
+        for rows, left_slots in self._reader.left_indexes[1].iterate_matches(keys, UNCHANGED):
+            yield [left_slots, slots[rows]]
+
+    def _iterate_all_matches(self, left_slots: Indexes) -> Iterator[Tuples]:
+        """Yield batches of the key matches of `left_slots`. A row whose key is an error is padded."""
+        keys = self._reader.left_indexes[1].read_keys(left_slots)
+        for rows, slots in self._reader.right_indexes[1].iterate_matches(keys, AFTER_STEP):
+            yield [left_slots[rows], slots]
+        if (is_unknown := self._reader.find_unknown_keys(1, [left_slots])) is not None:
+            yield pad_tuples([left_slots[is_unknown]])
+
+    def _merge_prefixes(self, stored: Tuples, new: Tuples) -> Tuples:
+        """Return each left row's sorted tuples up to its last one in `stored`, within the capacity."""
+        tuples, _ = self._sort_results(concatenate_tuples([stored, new]), self._order)
+        is_stored = find_members(self._compute_pair_ids(tuples), self._compute_pair_ids(stored))
+        stored_counts = np.append(0, np.cumsum(is_stored))
+        is_known = stored_counts[:-1] < stored_counts[np.searchsorted(tuples[0], tuples[0], "right")]
+        return take_tuples(tuples, is_known & (compute_ranks(tuples[0]) < self._capacity))
+
+    def _select_first_results(self, batches: Iterable[Tuples]) -> Tuples:
+        """Truncate the union of `batches`. Parts are merged whenever their total size has doubled."""
+        parts = [[NO_SLOTS, NO_SLOTS]]
+        for batch in batches:
+            parts.append(self._drop_later_results(batch))
+            if sum(len(part[0]) for part in parts) > 2 * len(parts[0][0]):
+                parts = [self._truncate_results(concatenate_tuples(parts))]
+        return self._truncate_results(concatenate_tuples(parts)) if len(parts) > 1 else parts[0]
+
+    def _truncate_results(self, tuples: Tuples) -> Tuples:
+        tuples, _ = self._sort_results(tuples, self._order)
+        return take_tuples(tuples, compute_ranks(tuples[0]) < self._capacity)
+
+    def _drop_later_results(self, tuples: Tuples) -> Tuples:
+        """Like `_truncate_results`, but keep ties instead of computing the tie breaker, which is slow."""
+        tuples, keys = self._sort_results(tuples, self._deciding_order, breaks_ties=False)
+        last_rows = np.arange(len(tuples[0])) - np.maximum(compute_ranks(tuples[0]) + 1 - self._capacity, 0)
+        is_kept = np.ones(len(last_rows), np.bool_)
+        for key in map(normalize_key, keys):
+            is_kept &= compare_arrays(key, key, last_rows)
+        return take_tuples(tuples, is_kept)
+
+    def _sort_results(
+        self, tuples: Tuples, order: Sequence[tuple[str, str]], breaks_ties: bool = True
+    ) -> tuple[Tuples, list[pa.Array]]:
+        """Return the `tuples` that may pass the filter, by left slot and `order`, and their keys of that."""
+        if len(tuples[0]) == 0:
+            return tuples, []
+        outputs = [self._outputs[name] for name, _ in order]
+        evaluator = TupleEvaluator(self._reader, self._evaluator, outputs)
+        tuples, values, error_masks, _ = evaluator.evaluate_tuples(tuples)
+        if len(tuples[0]) == 0:
+            return tuples, []
+        keys = list(map(self._evaluator.compute_sort_keys, values, (item.column.type for item in outputs)))
+        # Among ties, left rows choose different matches, so that one delete shortens few prefixes.
+        hashes = [pa.array(hash_columns(self._reader.read_keys(tuples)))] if breaks_ties else []
+        is_unknown = error_masks.fill_null(0).to_numpy() & self._deciding_bits != 0
+        indexes = sort_columns(
+            [pa.array(2 * tuples[0] - is_unknown), *keys, *hashes],
+            ["ASC", *(direction for _, direction in order), *["ASC"] * len(hashes)],
+        )
+        return take_tuples(tuples, indexes), [key.take(indexes) for key in keys]
+
+    def _compute_pair_ids(self, tuples: Tuples) -> Indexes:
+        return tuples[0] * (len(self._reader.relations[1].states) + 1) + tuples[1]
