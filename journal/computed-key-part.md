@@ -73,3 +73,7 @@ Failures with distinct arguments cost as much as before, and each probe still re
 Rejected: no pruning for `make_date`. 100,000 valid orders with 1,000 rates for each carrier then took 6 CPU-seconds instead of 0.14.
 
 Test: `test_repeated_failures_are_evaluated_once_and_indexed_only_if_probed`.
+
+A second profile put most of the remainder in Arrow's `coalesce`, which copied a million causes each time that it merged them with an array of NULLs.
+`coalesce_causes` skips such arrays. In one process the step takes 1.7 CPU-seconds instead of 3.0, against 0.9 to 1.0 with a valid month.
+The tester's script, which counts user time alone, gives 1.8 to 2.0 against 1.1 to 1.2.

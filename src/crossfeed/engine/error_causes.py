@@ -32,6 +32,12 @@ def get_column_bit(column_index: int) -> int:
     return 2 << min(column_index, OWN_ERROR_BIT_COUNT)
 
 
+def coalesce_causes(*causes: pa.Array) -> pa.Array:
+    """Like `pc.coalesce`, which copies every string even if only one of `causes` has any."""
+    arrays = [array for array in causes if array.null_count < len(array)] or [causes[0]]
+    return pc.coalesce(*arrays) if len(arrays) > 1 else arrays[0]
+
+
 def append_column_indexes(causes: pa.Array, cell_errors: Sequence[Mask]) -> pa.Array:
     """Return `causes` as they are stored. `cell_errors` has each column's rows with an error."""
     entries = [

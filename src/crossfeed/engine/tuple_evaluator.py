@@ -24,6 +24,7 @@ from crossfeed.engine.error_causes import (
     CAUSE_TYPE,
     EXISTENCE_BIT,
     append_column_indexes,
+    coalesce_causes,
     format_causes,
     get_column_bit,
     read_cell_causes,
@@ -141,14 +142,14 @@ class TupleEvaluator:
             is_kept, filter_causes = self._evaluate_conjuncts(
                 condition, "WHERE", tuples, input_causes, is_kept
             )
-            causes = pc.coalesce(causes, filter_causes)
+            causes = coalesce_causes(causes, filter_causes)
         masks, arrays, cell_errors = get_validity(causes) * EXISTENCE_BIT, [], []
         for index, output in enumerate(self._outputs):
             unknown = self._find_argument_causes(output.expression, tuples, input_causes)
             values, cell_causes = self._evaluate_output(output, tuples, is_kept, unknown)
             cell_errors.append(get_validity(cell_causes))
             masks |= cell_errors[-1] * get_column_bit(index)
-            causes = pc.coalesce(causes, cell_causes)
+            causes = coalesce_causes(causes, cell_causes)
             arrays.append(values.filter(is_kept).cast(get_arrow_type(output.column.type)))
         causes = append_column_indexes(causes, cell_errors)
         error_masks = pa.array(masks, mask=masks == 0).filter(is_kept)
@@ -163,7 +164,7 @@ class TupleEvaluator:
             values, failures = self._evaluate_rows(output.expression, name, tuples, is_kept)
             return pc.bit_wise_or(values, is_unknown * np.uint64(TIE_BREAKER_ERROR_BIT)), failures
         values, failures = self._evaluate_rows(output.expression, name, tuples, is_kept & ~is_unknown)
-        return values, pc.coalesce(argument_causes, failures)
+        return values, coalesce_causes(argument_causes, failures)
 
     def _trace_joins(self, tuples: Tuples) -> tuple[list[pa.Array], pa.Array]:
         """Return the `input_causes` of `tuples`, and why each tuple may not exist."""
@@ -180,10 +181,10 @@ class TupleEvaluator:
                 _, condition_causes = self._evaluate_conjuncts(
                     join.condition, "ON", tuples[: right + 1], input_causes, tuples[right] >= 0
                 )
-                row_causes = pc.coalesce(row_causes, condition_causes)
+                row_causes = coalesce_causes(row_causes, condition_causes)
             if join.kind == "left":
-                input_causes[right] = pc.coalesce(key_causes, row_causes)
-            causes = pc.coalesce(causes, key_causes, row_causes)
+                input_causes[right] = coalesce_causes(key_causes, row_causes)
+            causes = coalesce_causes(causes, key_causes, row_causes)
         return input_causes, causes
 
     def _evaluate_conjuncts(
@@ -199,11 +200,11 @@ class TupleEvaluator:
         for conjunct in condition.list_conjuncts():
             values, failures = self._evaluate_rows(convert_condition(conjunct), clause, tuples, is_active)
             failures = self._substitute_pruning_causes(conjunct, tuples, failures)
-            unknown = pc.coalesce(self._find_argument_causes(conjunct, tuples, input_causes), failures)
+            unknown = coalesce_causes(self._find_argument_causes(conjunct, tuples, input_causes), failures)
             is_true = values.fill_null(False).to_numpy(zero_copy_only=False)
             is_kept = is_kept & (is_true | get_validity(unknown) | ~is_active)
             is_active = is_active & is_kept & ~get_validity(failures)
-            causes = pc.coalesce(causes, unknown)
+            causes = coalesce_causes(causes, unknown)
         return is_kept, pc.if_else(is_kept, causes, None)
 
     def _substitute_pruning_causes(
@@ -229,7 +230,7 @@ class TupleEvaluator:
     ) -> pa.Array:
         """Return, for each tuple, why an argument that `expression` evaluates is unknown."""
         by_argument = {item: self._find_causes([item], tuples, input_causes) for item in expression.arguments}
-        causes = pc.coalesce(_build_null_causes(tuples), *by_argument.values())
+        causes = coalesce_causes(_build_null_causes(tuples), *by_argument.values())
         if not (has_cause := get_validity(causes)).any():
             return causes
         columns = self._reader.read_columns(by_argument, take_tuples(tuples, has_cause))
@@ -249,7 +250,7 @@ class TupleEvaluator:
             if len(relation.error_slots) and layout.select_blocking_columns([column.name]):
                 causes.append(read_cell_causes(relation, layout, column.name, tuples[index]))
             causes.append(input_causes[index])
-        return pc.coalesce(*causes)
+        return coalesce_causes(*causes)
 
     def _evaluate_rows(
         self, expression: Expression, label: str, tuples: Tuples, is_active: Mask
