@@ -41,6 +41,14 @@ as they may protect a cast of text. Cost: such a fallible test is also evaluated
 
 Test: `test_key_guard_does_not_read_an_error_cell_in_an_untaken_branch`.
 
+## A fallible test of the key's own column: fixed
+
+`CASE WHEN month - 1 < 12 THEN EXISTS (... = make_date(2026, month, 1))` had no guard, as the developer of the engine had listed. If all tests are
+fallible, those on the key's only column now guard it, inside `TRY`. A failed test counts as true, so the key fails only where it did before.
+Other tests are left out: with `TRY`, an error cell in any of their columns would make the key unknown, also in an untaken branch.
+
+Test: `test_fallible_test_protects_a_key_of_the_same_column`.
+
 ## Open
 
 - `WHERE a.x < b.y AND CAST(a.s AS INTEGER) = b.k`. The failed key has no matches, so only a scan of all of `b`, in all
@@ -49,8 +57,9 @@ Test: `test_key_guard_does_not_read_an_error_cell_in_an_untaken_branch`.
 - A `GROUP BY` subquery whose group a later join or filter drops. The mechanism above would do, but would store every
   aggregate twice.
 - `EXISTS (... WHERE e.order_id = o.id AND e.ref::INT = o.amount)`, and the same with `IN`. The cast is one of two group keys, so
-  deferring its error takes a second aggregate and join on the other key alone. Not attempted.
-- A subquery in a branch that is not taken still computes its key for all rows after a test that can fail, or beside a correlated
+  deferring its error takes a second aggregate and join on the other key alone. Not attempted. Joining to the outer
+  values instead was rejected: their aggregate blocks at any error in `o.amount`, which would stop other views.
+- A subquery in a branch that is not taken still computes its key for all rows after a fallible test of another column, or beside a correlated
   inequality. `test_unmatched_row_errors.py` shows the first.
 
 Tests: the cases of `tests/engine/test_error_cells.py`, and those of `test_expression_failures.py` and `test_subquery_errors.py`,

@@ -71,6 +71,16 @@ def test_fallible_filter_of_the_larger_table_protects_its_key():
     assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
 
 
+def test_key_with_many_matches_stays_in_one_range():
+    tables = LiteralTables(o=(COLUMNS, 10**9, "VALUES (1, 1, 20, 0)"), r=(COLUMNS, 10**9, ROWS))
+    sql = f"SELECT o.id, (SELECT max(r.id) {RATES}) AS x FROM db.o"
+    cluster = LocalCluster(plan_sql(sql, tables.descriptions), 3, hot_key_row_count=10)
+    for _ in range(6):
+        tables.database.execute("UPDATE db.o SET day = day + 1")
+        tables.upsert_tables(cluster)
+        assert count_view_rows(cluster) == tables.compute_expected_rows(sql) and not cluster.hot_keys
+
+
 def generate_changes(mirror, random, error_probability):
     """Return upserts and deletes. Some batches write every row, which corrects all earlier errors."""
     ids = random.sample(range(30), random.choice([1, 1, 2, 4, 10, 30]))

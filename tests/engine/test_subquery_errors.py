@@ -56,6 +56,24 @@ def test_error_blocks_only_while_it_is_needed(sql):
 
 
 @pytest.mark.parametrize(
+    "value",
+    [
+        f"CASE WHEN substr(e.text, length(e.text) - 0) < 'a' THEN {AMOUNT} END",
+        f"CASE WHEN ascii(e.text) - 48 > 9 THEN 0 ELSE {AMOUNT} END",
+        "CASE WHEN ascii(e.text) - 48 < 10 THEN CAST(e.text AS INT) IN (SELECT id FROM db.o) END",
+    ],
+    ids=["then", "else", "in"],
+)
+def test_fallible_test_protects_a_key_of_the_same_column(value):
+    tables, sql = create_tables(), f"SELECT e.id, {value} AS x FROM db.e"
+    cluster = tables.load_view(sql)
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql.replace("CAST(", "TRY_CAST("))
+    tables.database.execute("UPDATE db.e SET text = '99999999999' WHERE id = 50")
+    tables.upsert_tables(cluster, "e")
+    assert cluster.errors.blocking.count
+
+
+@pytest.mark.parametrize(
     "sql",
     [
         FIRST_EVENT.format("ORDER BY CAST(e.text AS INT), e.id LIMIT 1 OFFSET 1"),

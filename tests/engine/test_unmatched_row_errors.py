@@ -44,8 +44,9 @@ def create_tables(order_count=1000):
         f"WHERE coalesce(id * 2 < 0 OR NULL, k > 0, EXISTS (FROM db.i WHERE i.day = {DAY}))",
         f"WHERE k < 9 AND coalesce(nullif(month * 2, 4), nullif(k, 0), {NEXT_ITEM}) > 2",
         f"JOIN db.i p ON p.id = o.k WHERE 2 < coalesce(o.month * 2, o.k, {NEXT_ITEM})",
+        f"WHERE CASE WHEN month - 1 < 12 THEN EXISTS (FROM db.i WHERE i.day = {DAY}) ELSE true END",
         pytest.param(
-            f"WHERE CASE WHEN month - 1 < 12 THEN EXISTS (FROM db.i WHERE i.day = {DAY}) ELSE true END",
+            f"WHERE CASE WHEN k - 1 < 12 THEN EXISTS (FROM db.i WHERE i.day = {DAY}) ELSE true END",
             marks=UNTAKEN_BRANCH,
         ),
         "JOIN db.i ON i.k = o.k WHERE i.month = o.month + 1",
@@ -80,6 +81,7 @@ def test_subquery_reads_the_outer_column_of_its_condition(subquery):
     [
         f"coalesce(id * 2, estimate, {NEXT_ITEM})",
         f"coalesce(id, estimate, {NEXT_ITEM})",
+        "coalesce(id, estimate::INT, (SELECT i.k FROM db.i WHERE i.id = o.estimate::INT))",
         f"CASE WHEN id + 1 < 1 THEN coalesce(estimate, {NEXT_ITEM}) END",
         f"CASE WHEN id + 1 > 1 THEN 0 WHEN estimate > 0 THEN {NEXT_ITEM} END",
         "CASE WHEN id + 1 > 1 THEN true WHEN estimate > 0 THEN id + 1 IN (SELECT id FROM db.i) END",
