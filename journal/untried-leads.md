@@ -10,11 +10,11 @@ From the independent testers and the developers. Each is a suspicion from readin
 - **More on PostgreSQL.** Names that are swapped during a repair's checksums or an attached partition's read. Stored `writer_xids` after a failover.
   Reordering physical clones, or URLs that differ only by user. A mistyped reordering may abandon a good checkpoint, since it skips `check_new_log`.
 - **Cluster.** Exporters and restarts from a checkpoint read skipped manifests one by one. A new coordinator prefetches 64 of 500 segment headers. A new view's
-  scan may delay other views' repair of that table. A blocked, unpublished edit may retain the log without bound. A gateway that outlives the loss of etcd.
+  scan may delay other views' repair of that table.
   A worker may be demoted when all are slow. Cuts among more than three workers.
-- **Verify.** It once ran out of memory on eight float sums of 15M rows. With its source down, `--repair --force --stall-timeout 5` still waited after 45 s.
+- **Verify.** It once ran out of memory on eight float sums of 15M rows.
   A second `verify` during a repair says "no published version". Rewritten rows of keyless tables, and unreferenced rows of pre-filters.
 - **Export and upgrades.** An empty `struct_pack()` cannot be exported. A paused exporter may overwrite `_last_checkpoint`. A running copy of a pipeline may
-  delete the original's uncommitted files. A backup that is restored beside a gateway's newer saved rows. Upgrades with Sentinel, with etcd and S3, or with several URLs.
+  delete the original's uncommitted files. Upgrades with Sentinel, with etcd and S3, or with several URLs.
 - **Queries.** `system.main.date_sub` bypasses its macro. The cases of tests/duckdb_faults.py were right with it, but they also pass without the macro.
   A gateway's PostgreSQL that is paused during its own start. A text map that is no literal is searched for a `citext` by case.

@@ -19,9 +19,9 @@ from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.row_errors import ErrorSample, ViewErrors
 from crossfeed.storage.encoding import Extent
 from crossfeed.storage.layers import Piece, PieceKind
-from crossfeed.storage.manifest import read_manifest
+from crossfeed.storage.manifest import read_added_layers, read_manifest
 from crossfeed.storage.metadata_store import ABSENT, SqliteMetadataStore
-from crossfeed.storage.object_store import LocalObjectStore
+from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
     CaptureRecord,
@@ -135,3 +135,22 @@ def test_first_version_behind_its_log_does_not_get_the_time_of_a_later_position(
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no stored time bounds the version's age")
 def test_first_version_behind_its_log_has_a_time(tmp_path):
     assert read_time_of_first_version(tmp_path, 6) > 0
+
+
+def test_history_after_a_restore_does_not_continue_a_lost_version(tmp_path):
+    """Both copies of the storage start from one state. A gateway has saved the rows of `lost_head`."""
+
+    def commit_versions(directory, version_count):
+        storage = PipelineStorage("id", SqliteMetadataStore(directory / "metadata"), objects)
+        record = open_view_record(storage, read_view_snapshot(storage.metadata), DEFINITION, 1)
+        store = ViewStore(storage, record, DEFINITION.plan, Membership(1, 0, 0))
+        for _ in range(version_count):
+            with store.start_attempt() as attempt:
+                asyncio.run(store.commit_layers(store.record, store.get_target(attempt, 1), [()]))
+        return store.record.manifest
+
+    objects = LocalObjectStore(tmp_path / "lost")
+    lost_head = commit_versions(tmp_path / "lost", 2)
+    objects = LocalObjectStore(tmp_path / "restored")
+    with pytest.raises(ObjectNotFoundError, match="does not descend"):
+        read_added_layers(objects, commit_versions(tmp_path / "restored", 3), [lost_head])

@@ -9,6 +9,8 @@ from crossfeed.export.role import _LEASE_KEY, _export_tables
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore, ObjectStoreError
 from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.records import FORMAT_VERSION, PIPELINE_KEY, PipelineRecord
+from tests.serving.gateway import store_record
 from tests.waiting import wait_until
 
 
@@ -31,6 +33,7 @@ def test_standby_takes_over_from_an_exporter_without_the_object_store(tmp_path):
     watcher = SimpleNamespace(
         config=SimpleNamespace(exports={}), file_config=SimpleNamespace(exports={"v": 1})
     )
+    store_record(metadata, PIPELINE_KEY, PipelineRecord(FORMAT_VERSION, "id", ""))
     storage = PipelineStorage("id", metadata, UnreachableStore(tmp_path))
     holder = threading.Thread(target=_export_tables, args=(storage, watcher, {}), daemon=True)
     holder.start()

@@ -77,7 +77,7 @@ def test_edited_view_does_not_copy_the_wrong_mirror_of_another(shop, repair_stat
 
 
 def test_repair_compares_a_view_again_if_it_was_rebuilt_from_a_wrong_mirror_meanwhile(shop, monkeypatch):
-    def publish_copy_and_repair(metadata, definition, stall_timeout):
+    def publish_copy_and_repair(metadata, definition, *options):
         """The copy stands for a rebuild with the same SQL, as after an upgrade."""
         if definition.build == 2:
             shop.pipeline.kill()
@@ -90,7 +90,7 @@ def test_repair_compares_a_view_again_if_it_was_rebuilt_from_a_wrong_mirror_mean
             OwnedRecord.acquire(metadata, CATALOG_KEY, Catalog, lambda stored: catalog)
             shop.pipeline.start()
             shop.pipeline.wait_for(lambda: shop.read_rows("first") == {(1, -1): 1})
-        repair_view(metadata, definition, stall_timeout)
+        repair_view(metadata, definition, *options)
 
     monkeypatch.setattr("crossfeed.cluster.verification.repair.repair_view", publish_copy_and_repair)
     with shop.pipeline as pipeline:

@@ -9,7 +9,7 @@ from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import CATALOG_KEY, Catalog
 from crossfeed.testbed.servers import PostgresServer
-from tests.cli.support import execute_sql, write_config
+from tests.cli.support import execute_sql, run_command, write_config
 from tests.rebuild.support import ObservedPipeline
 
 TABLE_SQL = (
@@ -102,3 +102,40 @@ def test_backfill_of_a_locked_table_without_a_key_blocks_no_other_backfill(tmp_p
             locker.execute("INSERT INTO events VALUES (1, 'a'); COMMIT")
             pipeline.wait_for(lambda: pipeline.query("SELECT note FROM events_notes") == [("a",)] * 2)
             assert "lock timeout" not in pipeline.log_path.read_text(), "the retry has ended the session"
+
+
+def test_edit_that_an_error_blocks_releases_the_log(tmp_path):
+    def is_blocked():
+        return any(item.describe_settled_error() for item in pipeline.read_views().records.values())
+
+    def has_released_log():
+        execute_sql(east.url, "UPDATE orders SET amount = amount + 1")
+        return pipeline.read_capture("east").log.first_sequence > blocked_sequence
+
+    with PostgresServer(tmp_path / "east") as east:
+        execute_sql(east.url, f"{TABLE_SQL}; UPDATE orders SET note = 'x'")
+        sources = {"east": east.url}
+        with ObservedPipeline(write_config(tmp_path, sources, VIEWS), worker_count=1) as pipeline:
+            pipeline.wait_for_status("amounts", "fresh")
+            write_config(tmp_path, sources, {"amounts": "SELECT amount, note::INT AS note FROM east.orders"})
+            assert pipeline.reload()
+            pipeline.wait_for(is_blocked)
+            blocked_sequence = pipeline.read_capture("east").log.next_sequence
+            pipeline.wait_for(has_released_log)
+            expected = execute_sql(east.url, "UPDATE orders SET note = '7' RETURNING amount, 7")
+            pipeline.wait_for(lambda: pipeline.query("SELECT * FROM amounts") == expected)
+
+
+def test_forced_repair_stops_waiting_for_an_unreachable_source(tmp_path):
+    with PostgresServer(tmp_path / "east") as east:
+        execute_sql(east.url, TABLE_SQL)
+        with ObservedPipeline(write_config(tmp_path, {"east": east.url}, VIEWS), worker_count=1) as pipeline:
+            pipeline.wait_for_status("amounts", "fresh")
+            east.stop()
+            pipeline.wait_for_status("amounts", "stale")
+            result = run_command(
+                "verify", pipeline.config_path, "--repair", "--force", "--stall-timeout", "1"
+            )
+            assert result.returncode == 1 and "is not repaired yet" in result.stdout, result.stdout
+            east.start()
+            pipeline.wait_for(lambda: pipeline.list_builds("amounts") == [2])

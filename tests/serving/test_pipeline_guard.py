@@ -1,6 +1,8 @@
 """A serving node that outlives its pipeline."""
 
 import asyncio
+import sqlite3
+from contextlib import closing
 from functools import partial
 
 import pytest
@@ -8,12 +10,12 @@ import pytest
 from crossfeed.cluster.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.errors import ConfigError, TransientError
-from crossfeed.serving.pipeline_guard import PipelineGuard
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sharding.served_views import ServedViews
 from crossfeed.serving.store.follower import Follower
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore
+from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
     CATALOG_KEY,
@@ -40,7 +42,10 @@ def storage(tmp_path):
 
 
 @pytest.mark.parametrize("is_sharded", [False, True])
-def test_gateway_confirms_no_version_of_another_pipeline(gateway, storage, is_sharded):
+@pytest.mark.parametrize("repeats_revisions", [False, True])
+def test_gateway_confirms_no_version_of_another_pipeline(
+    gateway, storage, tmp_path, is_sharded, repeats_revisions
+):
     metadata, guard = storage.metadata, PipelineGuard(storage)
 
     async def check_confirmations():
@@ -52,6 +57,9 @@ def test_gateway_confirms_no_version_of_another_pipeline(gateway, storage, is_sh
             follower = Follower(gateway.database, storage.objects, False, guard=guard)
             confirm_version = partial(follower.wait_for_committed_versions, metadata)
         await confirm_version()
+        if repeats_revisions:
+            with closing(sqlite3.connect(tmp_path / "metadata")) as connection:
+                connection.executescript("DELETE FROM entries; DELETE FROM sqlite_sequence")
         store_pipeline(metadata, "second")
         for _ in range(2):
             with pytest.raises(TransientError, match="pipeline first is not in the metadata store"):

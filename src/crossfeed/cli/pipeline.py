@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from crossfeed.config.pipeline import Config
     from crossfeed.storage.pipeline_storage import PipelineStorage
 
+_REPLACEMENT_CHECK_INTERVAL = 5.0
 _logger = logging.getLogger(__name__)
 
 
@@ -133,6 +134,7 @@ def run_node(
         from crossfeed.cluster.reload import ConfigWatcher
         from crossfeed.columnar.arena import set_arena_directory
         from crossfeed.migration import runner as migration
+        from crossfeed.storage.pipeline_guard import PipelineGuard
 
     watcher = ConfigWatcher(config_path)
     config = watcher.config
@@ -160,7 +162,14 @@ def run_node(
     async def start_node() -> None:
         storage = await retry_transient_errors(lambda: asyncio.to_thread(open_storage))
         network = Network(config.cluster, storage.pipeline_id)
-        await run_role(Node(config, storage, network, address, advertise))
+        tasks = [
+            run_role(Node(config, storage, network, address, advertise)),
+            PipelineGuard(storage).raise_on_replacement(_REPLACEMENT_CHECK_INTERVAL * config.polling_scale),
+        ]
+        finished, _ = await asyncio.wait(
+            list(map(asyncio.ensure_future, tasks)), return_when=asyncio.FIRST_COMPLETED
+        )
+        finished.pop().result()
 
     asyncio.run(_exit_on_error(start_node()))
 

@@ -36,8 +36,9 @@ def verify_views(
     from crossfeed.cluster.verification.repair import find_served_build, repair_view
     from crossfeed.cluster.verification.verifier import find_published_definition, verify_view
     from crossfeed.config.loader import load_config
+    from crossfeed.monitoring.report import STATUS_KEY, decode_status
     from crossfeed.storage.pipeline_storage import open_existing_storage
-    from crossfeed.storage.records import read_view_snapshot
+    from crossfeed.storage.records import ViewDefinition, read_view_snapshot
 
     if is_forced and not is_repairing:
         raise ConfigError("--force needs --repair")
@@ -70,6 +71,10 @@ def verify_views(
                     break
         return count
 
+    def find_outage(definition: ViewDefinition) -> str | None:
+        entry = storage.metadata.get(STATUS_KEY)
+        return decode_status(entry.value).find_outage(definition.get_tables_by_shard()) if entry else None
+
     def check_view(name: str) -> int:
         """Return the number of comparisons that fail in the end."""
         if is_repairing:
@@ -77,7 +82,7 @@ def verify_views(
             if not (is_forced or count_failed_checks(name, stops_at_first=True)):
                 return 0
             print("  Repairing. `crossfeed status` shows the progress.", flush=True)
-            repair_view(storage.metadata, definition, stall_timeout)
+            repair_view(storage.metadata, definition, stall_timeout, find_outage)
             print("  Repaired. Comparing again.", flush=True)
         return count_failed_checks(name, stops_at_first=False)
 

@@ -48,6 +48,7 @@ _PROMPT_PROBE_COUNT = 4
 """After this many slow probes in a row, no standby is faster, and further probes are spaced out."""
 _PROBE_INTERVAL, _MAX_BACKLOG_PROBE_INTERVAL = 2.0, 120.0
 _FIRST_TENURE, _TENURE_FACTOR, _MAX_TENURE = 10.0, 4, 3600.0
+_WARNING_INTERVALS = (1.0, 30.0)
 _PARTITION_KEY = "leases/coordinator-partition"
 _logger = logging.getLogger(__name__)
 
@@ -86,6 +87,7 @@ class Lease:
 
     `time_scale` multiplies `LEASE_DURATION` and the intervals between requests. `store` enables offers, and
     together with `measure_delay` moves for slowness. `has_exited` is asked about the current holder.
+    The lease is not taken while `check_pipeline` raises `TransientError`.
     """
 
     def __init__(
@@ -97,12 +99,14 @@ class Lease:
         store: ObjectStore | None = None,
         measure_delay: Callable[[], float] | None = None,
         has_exited: Callable[[LeaseRecord], bool] = lambda holder: False,
+        check_pipeline: Callable[[], None] = lambda: None,
     ) -> None:
         self._metadata = metadata
         self._key = key
         self._time_scale = time_scale
         self._store = store
         self._measure_delay = measure_delay
+        self._check_pipeline = check_pipeline
         self._is_offered = False
         self._slow_delays: tuple[float, ...] = ()
         self._renewal_seconds = 0.0
@@ -147,7 +151,7 @@ class Lease:
         self, address: Address | None, has_exited: Callable[[LeaseRecord], bool]
     ) -> OwnedRecord[LeaseRecord]:
         seen_revision, seen_at, announced_epoch, accepts_offer = ABSENT, 0.0, 0, False
-        comparison = _DelayComparison(self._measure_delay)
+        comparison, warnings = _DelayComparison(self._measure_delay), Backoff(*_WARNING_INTERVALS)
         while True:
             try:
                 entry = self._metadata.get(self._key)
@@ -158,6 +162,7 @@ class Lease:
                 is_free = held.is_released or has_expired or has_exited(held)
                 is_free |= held.is_offered and accepts_offer
                 if is_free or comparison.is_holder_slower(held):
+                    self._check_pipeline()
                     move_count = 0 if is_free else held.move_count + 1
                     value = LeaseRecord(held.epoch + 1, secrets.token_hex(8), address, move_count=move_count)
                     record = OwnedRecord(
@@ -177,7 +182,9 @@ class Lease:
             except FencedError:
                 pass
             except TransientError as error:
-                _logger.warning("%s", error)
+                if warnings.is_due():
+                    warnings.record_attempt()
+                    _logger.warning("%s", error)
                 # The holder could not renew either, so its time starts again.
                 seen_revision = ABSENT
             time.sleep(_POLL_INTERVAL * self._time_scale)

@@ -35,6 +35,7 @@ from crossfeed.model.errors import (
 from crossfeed.storage.export_record import read_export_records
 from crossfeed.storage.marker import check_marker
 from crossfeed.storage.object_store import ObjectStoreError
+from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import read_catalog
 
@@ -91,9 +92,10 @@ async def run_exporter(node: Node, watcher: ConfigWatcher) -> None:
 def _export_tables(
     storage: PipelineStorage, watcher: ConfigWatcher, unreadable_objects: _UnreadableObjects
 ) -> None:
+    check_pipeline = PipelineGuard(storage).check_pipeline
     while True:
         try:
-            lease = Lease(storage.metadata, _LEASE_KEY, store=storage.objects)
+            lease = Lease(storage.metadata, _LEASE_KEY, store=storage.objects, check_pipeline=check_pipeline)
             return _export_while_elected(storage, watcher, lease, unreadable_objects)
         except FencedError as error:
             _logger.warning("waiting as a standby: %s", error)

@@ -1,6 +1,7 @@
 """The status of a pipeline at one moment. `crossfeed status --json` prints these structs."""
 
 import zlib
+from collections.abc import Collection
 from typing import Literal
 
 import msgspec
@@ -159,6 +160,13 @@ class PipelineStatus(msgspec.Struct, frozen=True):
                 if item.lag_seconds > MAX_LAG_SECONDS and not view.error
             ]
         return problems if self.views else ["the coordinator is starting"]
+
+    def find_outage(self, shard_ids: Collection[tuple[str, int]]) -> str | None:
+        """Return why no view that reads `shard_ids` can be rebuilt now."""
+        causes = [item.error for item in self.sources if (item.source, item.shard) in shard_ids]
+        running_roles = {node.role for node in self.nodes}
+        causes += [f"no {role} is running" for role in ("worker", "compactor") if role not in running_roles]
+        return next(filter(None, causes), None)
 
 
 def classify_lag(lag_seconds: float, is_stale: bool) -> Freshness:

@@ -12,7 +12,6 @@ from crossfeed.cluster.network import describe_bind_error
 from crossfeed.cluster.node import CoordinatorLink, Node, retry_transient_errors
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
-from crossfeed.serving.pipeline_guard import PipelineGuard
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sharding.query_node import QueryNode
 from crossfeed.serving.sharding.served_views import ServedViews
@@ -26,10 +25,10 @@ from crossfeed.serving.store.view_state import SnapshotScope
 from crossfeed.serving.warmup import compile_serving_kernels
 from crossfeed.serving.wire.server import check_listen_address, serve_clients
 from crossfeed.storage.file_lock import acquire_file_lock
+from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.records import read_view_snapshot
 
 _PIN_CHECK_INTERVAL = 1.0
-_REPLACEMENT_CHECK_INTERVAL = 5.0
 _RESTART_CHECK_INTERVAL = 5.0
 _STATUS_REPORT_INTERVAL = 0.25
 
@@ -47,7 +46,6 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
     database = _open_database(node, name)
     create_context = partial(ReaderContext, config.gateway, database, partial(read_egress, metadata))
     guard = PipelineGuard(node.storage)
-    watch_pipeline = partial(guard.raise_on_replacement, _REPLACEMENT_CHECK_INTERVAL * config.polling_scale)
 
     if is_sharded:
         committed = await retry_transient_errors(lambda: asyncio.to_thread(read_view_snapshot, metadata))
@@ -56,7 +54,6 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
         create_context = partial(create_context, views.confirm_version, client)
         await retry_transient_errors(views.refresh_views)
         await asyncio.gather(
-            watch_pipeline(),
             views.run(),
             client.run(),
             _serve_views(
@@ -89,7 +86,6 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
     follower = Follower(database, node.storage.objects, is_exclusive, guard=guard)
     await retry_transient_errors(lambda: follower.read_committed_records(metadata))
     await asyncio.gather(
-        watch_pipeline(),
         follow_views(),
         follower.poll_committed_records(metadata),
         _serve_views(
@@ -112,12 +108,7 @@ async def run_query_node(node: Node, shard_count: int) -> None:
         with suppress(ConfigError):
             acquire_file_lock(node.config.local_directory / f"{name}.lock", "another query node", timeout=0)
             break
-    await asyncio.gather(
-        QueryNode(node, _open_database(node, name), shard_count).run(),
-        PipelineGuard(node.storage).raise_on_replacement(
-            _REPLACEMENT_CHECK_INTERVAL * node.config.polling_scale
-        ),
-    )
+    await QueryNode(node, _open_database(node, name), shard_count).run()
 
 
 def _open_database(node: Node, locked_name: str) -> QueryDatabase:

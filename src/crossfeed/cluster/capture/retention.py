@@ -9,7 +9,15 @@ from crossfeed.cluster.source_catalog import merge_columns
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import Checkpoint
 from crossfeed.model.schema import TableSchema
-from crossfeed.storage.records import Backfill, CaptureRecord, ShardId, TableGap, ViewDefinition, ViewSnapshot
+from crossfeed.storage.records import (
+    Backfill,
+    CaptureRecord,
+    ShardId,
+    TableGap,
+    ViewDefinition,
+    ViewRecord,
+    ViewSnapshot,
+)
 from crossfeed.storage.segments import Stream, is_stream_name, parse_stream_name
 
 
@@ -199,7 +207,13 @@ def release_consumed(record: CaptureRecord, views: ViewSnapshot, shard_id: Shard
     """
     requests = list_backfill_requests(views, shard_id)
     backfills = tuple(item for item in record.backfills if is_requested(item, requests))
-    needed_sequences = [item.start_sequence for item in backfills]
+    needed_sequences = [
+        item.start_sequence
+        for item in backfills
+        for request in requests
+        if request.is_served_by(item)
+        and not _has_passed_start(views.records.get(request.build), shard_id, item)
+    ]
     for definition in find_readers(views, shard_id):
         if views.list_uncopied_mirrors(definition):
             needed_sequences.append(0)
@@ -211,6 +225,13 @@ def release_consumed(record: CaptureRecord, views: ViewSnapshot, shard_id: Shard
             needed_sequences += [cursor.sequence for cursor in cursors if cursor.shard_id == shard_id]
     first_sequence = max(record.log.first_sequence, min(needed_sequences, default=record.log.next_sequence))
     return replace(record, backfills=backfills, log=replace(record.log, first_sequence=first_sequence))
+
+
+def _has_passed_start(view: ViewRecord | None, shard_id: ShardId, backfill: Backfill) -> bool:
+    """A build keeps its first backfills until it is published, which an error can delay without bound."""
+    if view is None or not view.cursors or backfill.repair_number:
+        return False
+    return view.get_cursor(shard_id).position.log_offset > backfill.start.position.log_offset
 
 
 def has_finished_scans(record: CaptureRecord) -> bool:

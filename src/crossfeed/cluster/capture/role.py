@@ -61,6 +61,7 @@ from crossfeed.sources.registry import create_source
 from crossfeed.storage.marker import check_marker
 from crossfeed.storage.object_store import LARGE_PROBE_SIZE, ObjectStoreError
 from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.records import CaptureRecord, ShardId, ViewDefinition, ViewSnapshot
 from crossfeed.storage.segments import Segment, Stream
 from crossfeed.storage.temporary_files import translate_full_disk
@@ -518,6 +519,7 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
                 time_scale=node.config.polling_scale,
                 store=node.storage.objects,
                 measure_delay=measure_delay,
+                check_pipeline=PipelineGuard(node.storage).check_pipeline,
             )
             handover = asyncio.run_coroutine_threadsafe(hand_over_if_partitioned(lease), loop)
             try:

@@ -46,6 +46,7 @@ from crossfeed.storage.manifest import Manifest
 from crossfeed.storage.marker import check_marker
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.object_store import ObjectStoreError
+from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.records import (
     VIEW_RECORD_PREFIX,
     Catalog,
@@ -269,6 +270,7 @@ async def run_coordinator(
             store=node.storage.objects,
             measure_delay=node.measure_delay,
             has_exited=standby.has_exited,
+            check_pipeline=PipelineGuard(node.storage).check_pipeline,
         )
         standby_task.cancel()
         membership = Membership(

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import secrets
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -107,6 +108,8 @@ class ViewStore:
         self.load_error: TransientError | None = None
         self.unreadable_object_names: set[str] = set()
         self.try_load_manifests(known_manifest)
+        # Epochs and attempts repeat after a backup is restored, and readers identify rows by their manifest.
+        self._manifest_suffix = f"{secrets.token_hex(8)}-manifest"
         self._attempt_numbers = itertools.count(1)
         self._running_attempts: set[Attempt] = set()
         self._merges: list[_Merge] = []
@@ -174,7 +177,7 @@ class ViewStore:
         self, attempt: Attempt, range_count: int, parent: ManifestRef | None = None
     ) -> ManifestRef:
         """Return the manifest that `attempt` will commit after `parent`, by default the committed one."""
-        name = attempt.get_object_name(self._build, "manifest")
+        name = attempt.get_object_name(self._build, self._manifest_suffix)
         return ManifestRef((parent or self._manifest.head).sequence + 1, name, choose_part_count(range_count))
 
     async def commit_record(self, record: ViewRecord) -> None:

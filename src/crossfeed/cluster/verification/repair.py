@@ -1,6 +1,7 @@
 """Requests the repair of a view, and waits for it. `crossfeed.cluster.damaged_builds` has the method."""
 
 import time
+from collections.abc import Callable
 
 from crossfeed.cluster.damaged_builds import list_dependent_builds, report_damaged_build
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, LEASE_DURATION
@@ -11,14 +12,21 @@ from crossfeed.storage.records import ViewDefinition, ViewSnapshot, read_capture
 _POLL_INTERVAL = 0.5
 
 
-def repair_view(metadata: MetadataStore, definition: ViewDefinition, stall_timeout: float) -> None:
+def repair_view(
+    metadata: MetadataStore,
+    definition: ViewDefinition,
+    stall_timeout: float,
+    find_outage: Callable[[ViewDefinition], str | None] = lambda definition: None,
+) -> None:
     """Return once another build is published. Raise if an error blocks that build.
 
-    Also raise after `stall_timeout` seconds without a coordinator, or with an error of a whole table.
+    Also raise after `stall_timeout` seconds without a coordinator, with an error of a whole table, or with a
+    result of `find_outage`.
     """
     builds = list_dependent_builds(read_view_snapshot(metadata), definition)
     report_damaged_build(metadata, *builds)
-    lease, renewed_at, error_free_at = None, time.monotonic(), time.monotonic()
+    lease = None
+    renewed_at = error_free_at = available_at = time.monotonic()
     while (served := find_served_build(views := read_view_snapshot(metadata), definition.name)) in builds:
         is_frozen = any(item.is_frozen for item in views.catalog.definitions if item.build == served)
         for record in views.records.values() if is_frozen else ():
@@ -41,6 +49,13 @@ def repair_view(metadata: MetadataStore, definition: ViewDefinition, stall_timeo
             raise TransientError(
                 f"view {definition.name!r} is not repaired yet, because no coordinator is running",
                 "The request is stored, and the pipeline repairs the view when it starts.",
+            )
+        if (cause := find_outage(definition)) is None:
+            available_at = time.monotonic()
+        elif renewed_at - available_at > stall_timeout:  # A stopped coordinator's last status proves nothing.
+            raise TransientError(
+                f"view {definition.name!r} is not repaired yet, because: {cause}",
+                "The request is stored, and the view is stale until the pipeline has repaired it.",
             )
         time.sleep(_POLL_INTERVAL)
 

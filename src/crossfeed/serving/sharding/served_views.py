@@ -16,7 +16,6 @@ import msgspec
 from crossfeed.cluster.messages import ViewReport
 from crossfeed.model.errors import TransientError
 from crossfeed.serving.context import SnapshotConfirmation
-from crossfeed.serving.pipeline_guard import PipelineGuard
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, QueryNodeClient
 from crossfeed.serving.store.build_reports import BuildReports, build_unserved_status
 from crossfeed.serving.store.database import (
@@ -29,7 +28,8 @@ from crossfeed.serving.store.database import (
 from crossfeed.serving.store.stored_table import StoredTable
 from crossfeed.serving.store.version_ceilings import NO_RANK, get_committed_ranks, get_published_ranks
 from crossfeed.serving.store.view_state import SnapshotScope
-from crossfeed.storage.metadata_store import ABSENT, MetadataStore
+from crossfeed.storage.metadata_store import MetadataStore
+from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot
 from crossfeed.storage.serving_records import (
     CEILINGS_KEY,
@@ -150,9 +150,7 @@ class ServedViews:
     def _update_views(self, builds: Mapping[int, BuildReports], link_problem: str | None) -> ServingDirectory:
         entries = self._metadata.get_prefix(SERVING_PREFIX)
         if self._guard:
-            self._guard.check_revision(
-                entries[DIRECTORY_KEY].revision if DIRECTORY_KEY in entries else ABSENT
-            )
+            self._guard.check_pipeline()
         if entry := entries.get(CEILINGS_KEY):
             self._ceilings = msgspec.msgpack.decode(entry.value, type=VersionRanks)
         if entry := entries.get(DIRECTORY_KEY):

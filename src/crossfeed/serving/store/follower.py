@@ -22,7 +22,6 @@ from crossfeed.cluster.node import wait_for_event
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.model.status import LOADING_MESSAGE
-from crossfeed.serving.pipeline_guard import PipelineGuard
 from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.store.build_follower import BuildFollower
 from crossfeed.serving.store.build_reports import build_unserved_status, mark_stale
@@ -32,6 +31,7 @@ from crossfeed.serving.store.version_ceilings import NO_RANK, get_committed_rank
 from crossfeed.serving.store.view_state import SnapshotScope, ViewState, ViewStates
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.object_store import ObjectStore
+from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot
 from crossfeed.storage.serving_records import VersionRanks
 
@@ -149,7 +149,7 @@ class Follower:
         def read_snapshot() -> ViewSnapshot:
             snapshot = read_view_snapshot(metadata)
             if self._guard:
-                self._guard.check_revision(snapshot.catalog_revision)
+                self._guard.check_pipeline()
             return snapshot
 
         snapshot = await asyncio.to_thread(read_snapshot)

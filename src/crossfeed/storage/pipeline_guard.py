@@ -1,13 +1,13 @@
-"""Keeps a node that has outlived `crossfeed drop` from adopting the next pipeline's records.
+"""Keeps a node that outlives `crossfeed drop`, or the loss of etcd, away from the next pipeline's records.
 
-The metadata store's keys have no pipeline id, and builds and manifests are numbered from 1 again.
+The metadata store's keys have no pipeline id, and builds and manifests are numbered from 1 again. An empty
+etcd also repeats its revisions, so only the id itself tells two pipelines apart.
 """
 
 import asyncio
 from contextlib import suppress
 
 from crossfeed.model.errors import ConfigError, TransientError
-from crossfeed.storage.metadata_store import ABSENT
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import PIPELINE_KEY, PipelineRecord
@@ -18,17 +18,11 @@ class PipelineGuard:
 
     def __init__(self, storage: PipelineStorage) -> None:
         self._storage = storage
-        self._checked_revision = ABSENT
 
-    def check_revision(self, revision: int) -> None:
-        """Raise TransientError unless the records that were just read belong to this node's pipeline.
-
-        `revision` is that of one of them which seldom changes. `drop` deletes it before the pipeline's id.
-        """
-        if revision == ABSENT or revision != self._checked_revision:
-            if self._read_pipeline_id() != self._storage.pipeline_id:
-                raise TransientError(f"pipeline {self._storage.pipeline_id} is not in the metadata store")
-            self._checked_revision = revision
+    def check_pipeline(self) -> None:
+        """Raise TransientError unless the records that were just read belong to this node's pipeline."""
+        if self._read_pipeline_id() != self._storage.pipeline_id:
+            raise TransientError(f"pipeline {self._storage.pipeline_id} is not in the metadata store")
 
     async def raise_on_replacement(self, interval_seconds: float) -> None:
         """Raise ConfigError once another pipeline exists. An earlier restart would create one itself."""
