@@ -96,7 +96,17 @@ def test_demoted_worker_gives_up_its_range_and_no_copy_moves():
     asyncio.run(demote_worker())
 
 
-@pytest.mark.parametrize("exclude_worker", [Membership.demote_worker, Membership.quarantine_worker])
+def quarantine_beside_demoted_workers(membership, address):
+    membership.quarantine_worker(address)
+    for worker in membership.workers:
+        if worker.address != address:
+            membership.demote_worker(worker.address)
+
+
+@pytest.mark.parametrize(
+    "exclude_worker",
+    [Membership.demote_worker, Membership.quarantine_worker, quarantine_beside_demoted_workers],
+)
 def test_demoted_worker_does_not_run_while_its_standby_catches_up(exclude_worker):
     async def demote_worker():
         cluster, head = Cluster(range_count=2), ManifestRef(9, "later")

@@ -254,7 +254,10 @@ class ReplicaSet:
 
         if primary and primary.is_warm(head, self._committed_at, _MAX_WAIT_FOR_PRIMARY):
             return primary if is_primary_ready else None
-        ready = [state for state in states.values() if state.is_ready(head)]
+        # A step on a quarantined worker would probably fail, after which all runners must synchronize again.
+        loaded = [state for state in states.values() if state.head is not None]
+        usable = [state for state in loaded if not state.worker.is_quarantined] or loaded
+        ready = [state for state in usable if state.is_ready(head)]
         healthy = self._select_healthy(states)
         if any(state.is_catching_up(_MAX_WAIT_AFTER_DEMOTION) for state in healthy):
             # A step that starts on a demoted worker would be abandoned once the healthy one is ready.
