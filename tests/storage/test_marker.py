@@ -1,10 +1,12 @@
 """Objects and metadata that do not belong together."""
 
+import shutil
+
 import msgspec
 import pytest
 
 from crossfeed.config.loader import load_config
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.marker import StorageMismatchError, check_marker
 from crossfeed.storage.metadata_store import ABSENT
 from crossfeed.storage.pipeline_storage import open_existing_storage, open_storage
@@ -54,3 +56,22 @@ def test_local_directory_without_the_metadata_file_is_refused(tmp_path, first_di
     assert (
         open_pipeline(load_storage_config(tmp_path, "data", "large_disk")).pipeline_id == storage.pipeline_id
     )
+
+
+@pytest.mark.parametrize("open_pipeline", [open_storage, open_existing_storage])
+def test_empty_metadata_file_beside_objects_is_refused(tmp_path, open_pipeline):
+    register_segment(open_storage(load_storage_config(tmp_path, "data", "state")))
+    (tmp_path / "data" / "metadata.sqlite3").touch()
+    with pytest.raises(ConfigError, match="has no pipeline, but"):
+        open_pipeline(load_storage_config(tmp_path, "data"))
+
+
+def test_deleted_directory_is_created_again_only_beside_the_marker(tmp_path):
+    check_marker(storage := open_storage(load_storage_config(tmp_path, "volume", "state")))
+    root = tmp_path / "volume" / storage.pipeline_id
+    for name in ("log/1", "log/2"):
+        storage.objects.put(name, b"segment")
+        shutil.rmtree(root / "log")
+    (root / "marker").unlink()
+    with pytest.raises(TransientError, match="cannot write"):
+        storage.objects.put("log/3", b"segment")

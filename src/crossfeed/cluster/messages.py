@@ -103,6 +103,7 @@ class CaptureReport(_Message, frozen=True):
         segments: By name, the headers of the log's segments since the last report.
         wait: What capture has long been waiting for, without an error.
         unreadable_object_names: The objects of views that a repair has found missing or corrupt.
+        catalog_revision: No session that has written to `record` followed a later catalog.
     """
 
     shard_id: ShardId
@@ -115,6 +116,7 @@ class CaptureReport(_Message, frozen=True):
     segments: dict[str, Segment] = {}
     wait: str | None = None
     unreadable_object_names: tuple[str, ...] = ()
+    catalog_revision: int = 0
 
 
 class ReadViews(_Message, frozen=True):

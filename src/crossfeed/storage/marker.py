@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.metadata_store import MetadataStore
-from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
+from crossfeed.storage.object_store import MARKER_NAME, ObjectNotFoundError, ObjectStore
 from crossfeed.storage.pipeline_storage import (
     PipelineStorage,
     format_metadata_location,
@@ -21,8 +21,6 @@ from crossfeed.storage.pipeline_storage import (
 )
 from crossfeed.storage.records import read_capture_records, read_view_snapshot
 
-_MARKER_NAME = "marker"
-
 
 class StorageMismatchError(TransientError):
     """The object store does not belong to the metadata store."""
@@ -30,7 +28,7 @@ class StorageMismatchError(TransientError):
 
 def check_marker(storage: PipelineStorage) -> None:
     """Raise `StorageMismatchError` unless `storage.objects` is the pipeline's store. Add a missing marker."""
-    if _has_object(storage.objects, _MARKER_NAME):
+    if _has_object(storage.objects, MARKER_NAME):
         return
     names = _list_head_manifests(storage.metadata) or list(_iterate_last_capture_objects(storage.metadata))
     if names and not any(_has_object(storage.objects, name) for name in names):
@@ -39,7 +37,7 @@ def check_marker(storage: PipelineStorage) -> None:
             "Mount the volume, or restore storage.url and storage.options. If the objects are lost, run "
             "`crossfeed drop`, after which the next start reads the sources again.",
         )
-    storage.objects.put(_MARKER_NAME, storage.metadata_location.encode())
+    storage.objects.put(MARKER_NAME, storage.metadata_location.encode())
 
 
 def list_lost_pipelines(config: Config) -> list[str]:
@@ -48,7 +46,7 @@ def list_lost_pipelines(config: Config) -> list[str]:
     def has_own_marker(pipeline_id: str) -> bool:
         store = open_pipeline_objects(config.storage, pipeline_id)
         location = format_metadata_location(config).encode()
-        return _has_object(store, _MARKER_NAME) and store.get(_MARKER_NAME) == location
+        return _has_object(store, MARKER_NAME) and store.get(MARKER_NAME) == location
 
     return [] if has_pipeline(config) else list(filter(has_own_marker, list_pipeline_ids(config.storage)))
 

@@ -11,6 +11,7 @@ from pathlib import Path
 from crossfeed.model.errors import TransientError, UnreadableObjectError
 
 LARGE_PROBE_SIZE = 300_000  # With one node paused, MinIO still takes much smaller writes.
+MARKER_NAME = "marker"  # See `crossfeed.storage.marker`.
 _RECENT_FAILURE_SECONDS = 5.0
 
 
@@ -103,7 +104,9 @@ class LocalObjectStore(ObjectStore):
     def put(self, name: str, data: bytes) -> None:
         path = self._root / name
         with self._translate_errors("write", name):
-            if path.parent not in self._synced_directories:
+            # A cleanup job may delete an empty directory. An unmounted volume also lacks the marker.
+            is_deleted = not path.parent.is_dir() and (self._root / MARKER_NAME).exists()
+            if is_deleted or path.parent not in self._synced_directories:
                 create_directory(path.parent)
                 self._synced_directories.add(path.parent)
             with path.open("wb") as file:

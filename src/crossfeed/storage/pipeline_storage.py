@@ -116,14 +116,17 @@ def _open_metadata(config: Config) -> MetadataStore:
 
 
 def _check_metadata_file(config: Config) -> None:
-    """Refuse to take the pipeline for a new one if its metadata file has only been left behind."""
+    """Refuse to take the pipeline for a new one if its metadata file has been left behind or emptied."""
     path = config.local_directory / METADATA_FILE_NAME
-    if config.metadata or path.exists():
+    if config.metadata:
         return
     for pipeline_id in list_pipeline_ids(config.storage) if config.storage.is_local else ():
-        if (Path(config.storage.url) / pipeline_id / CAPTURE_RECORD_PREFIX).exists():
+        if (Path(config.storage.url) / pipeline_id / CAPTURE_RECORD_PREFIX).exists() and not has_pipeline(
+            config
+        ):
+            problem = "has no pipeline" if path.exists() else "does not exist"
             raise ConfigError(
-                f"{path} does not exist, but {config.storage.url} has the objects of pipeline {pipeline_id}",
+                f"{path} {problem}, but {config.storage.url} has the objects of pipeline {pipeline_id}",
                 f"Restore storage.local_directory, or move that pipeline's {METADATA_FILE_NAME}* there. If "
                 "that file is lost, run `crossfeed drop`, and delete any of those objects that it leaves. A "
                 "second pipeline needs another storage.url.",

@@ -409,6 +409,7 @@ class _ActiveCapture:
                     segments,
                     wait=self._wait_message,
                     unreadable_object_names=self._suspensions.list_unreadable_objects(),
+                    catalog_revision=self._views.catalog_revision,
                 )
             )
 

@@ -55,6 +55,10 @@ class CatalogOwner:
     def catalog(self) -> Catalog:
         return self._record.value
 
+    @property
+    def revision(self) -> int:
+        return self._record.revision
+
     async def run(self, builds: Builds, handle_change: Callable[[], Awaitable[None]]) -> None:
         """Keep the catalog in line with the requests, the sources' schemas and the builds' progress."""
 
@@ -65,6 +69,10 @@ class CatalogOwner:
 
         tried_inputs, retry_at = None, 0.0
         while True:
+            if any(
+                item.catalog_revision > self.revision for item in builds.membership.deferred_reports.values()
+            ):
+                raise FencedError(f"another process has written {CATALOG_KEY}")
             request, request_revision, damaged_builds = None, 0, set()
             with suppress(TransientError):
                 request, request_revision, _ = await asyncio.to_thread(

@@ -80,6 +80,7 @@ class Membership:
     Attributes:
         range_count: The number of ranges that views should have. It follows the number of workers.
         next_change: Is set, and then replaced, when a node or a replica has news.
+        deferred_reports: Those of captures that follow a later catalog than the maintainers.
         gateways: The objects that each gateway has pinned.
         replica_loads: The replicas, of all views, whose rows are being loaded.
         looked_up_tables: The tables in which a worker has asked for a lookup.
@@ -115,6 +116,8 @@ class Membership:
         self._balanced_counts: set[int] = set()
         self.capture_connections: dict[ShardId, Connection] = {}
         self._capture_seen_at: dict[ShardId, float] = {}
+        self._catalog_revision = 0
+        self.deferred_reports: dict[Connection, CaptureReport] = {}
         self._started_at = time.monotonic()
         self._workers_changed_at: float | None = None
         self._max_worker_count = 0
@@ -363,9 +366,22 @@ class Membership:
                 if count > 1 and self._usable_workers is None:
                     self.range_count = count
 
+    def set_catalog_revision(self, revision: int) -> None:
+        """Call once every maintainer has its definition from that catalog.
+
+        Capture omits the tables of frozen and removed builds. To a maintainer with an earlier definition,
+        such a log would seem to have no changes to them.
+        """
+        self._catalog_revision, reports, self.deferred_reports = revision, self.deferred_reports, {}
+        for connection, report in reports.items():
+            self._add_capture_report(connection, report)
+        self.signal_change()
+
     def _add_capture_report(self, connection: Connection, report: CaptureReport) -> None:
         known = self.captures.get(report.shard_id)
-        if known is None or known.record.writer <= report.record.writer:
+        if report.catalog_revision > self._catalog_revision:
+            self.deferred_reports[connection] = report
+        elif known is None or known.record.writer <= report.record.writer:
             self.captures[report.shard_id] = report
             self.capture_connections[report.shard_id] = connection
             self._capture_seen_at[report.shard_id] = time.monotonic()

@@ -183,6 +183,7 @@ class _ActiveCoordinator:
                 maintainer.store.update_plan(definitions[build].plan)
             maintainer.definition = definitions[build]
         self._builds.set_maintainers(maintainers)
+        self._membership.set_catalog_revision(self._catalog_owner.revision)
         stores = await asyncio.to_thread(open_stores)
         started = {d.build: ViewMaintainer(d, s, self._builds) for d, s in zip(added, stores, strict=True)}
         self._builds.set_maintainers(maintainers | started)
