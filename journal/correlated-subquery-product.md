@@ -40,6 +40,10 @@ In one process, with 1,000 rates for each of 10 lanes (one run each):
 | 10,000 | After | 2.0 s | 2.9 s | 0.05 s | 416 MiB |
 | 100,000 | After | 13 s | 40 s | 0.04 s | 866 MiB |
 
+On a running pipeline with 200,000 such orders, two workers loaded the view in 21 to 25 s, with under 800 MiB each. Just after one was killed, an
+update of all rates took 73 s, because each order was compared with the new rates and then joined again. Skipping the first part for an empty
+prefix, which the table above predates, made that 39 s.
+
 Rejected:
 
 - An as-of join with an ordered index. It would take less time, but covers neither further conditions nor other orders.
@@ -52,6 +56,6 @@ filter excluded its row. Such a join keeps its sides, and so its product.
 Cost: time is still that of all key matches. A domain row that loses its whole prefix is joined again, so deleting the two rows that rank first
 for every order of a lane tests all its pairs. A table that is larger than the outer one is now copied, by its key. Fewer errors are counted.
 
-Open, with expected failures: a sum or a count, and a subquery with a join of its own.
+Open, with expected failures: a sum or a count, a subquery with a join of its own, and the join that keeps its sides.
 
 Tests: `tests/engine/test_match_limits.py`.

@@ -71,6 +71,14 @@ def test_fallible_filter_of_the_larger_table_protects_its_key():
     assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
 
 
+@STORED_PRODUCT
+def test_larger_table_with_a_fallible_key_and_filter_has_a_limit():
+    tables = [build_table("db.o", COLUMNS, 100), build_table("db.r", COLUMNS, 10**9)]
+    rows = RATES.replace("r.lane", "r.lane + 1")
+    plan = plan_sql(f"SELECT o.id FROM db.o WHERE EXISTS ({rows} AND r.price + 1 > 5)", tables)
+    assert any(stage.match_limit for stage in plan.join_stages)
+
+
 def test_key_with_many_matches_stays_in_one_range():
     tables = LiteralTables(o=(COLUMNS, 10**9, "VALUES (1, 1, 20, 0)"), r=(COLUMNS, 10**9, ROWS))
     sql = f"SELECT o.id, (SELECT max(r.id) {RATES}) AS x FROM db.o"

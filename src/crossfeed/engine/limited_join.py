@@ -48,9 +48,9 @@ class LimitedJoin:
     def update_prefixes(self) -> Tuples:
         """Delete from the lineage the tuples that leave the prefixes, and return those that enter them."""
         self._lineage.delete_tuples_of_deleted_rows()
-        new = self._select_first_results(self._iterate_added_matches())
-        shortened = self._lineage.read_unchanged_rows(self._lineage.relation.deleted)[0]
-        left_slots = np.union1d(new[0], shortened[shortened >= 0])
+        shortened = np.setdiff1d(self._lineage.read_unchanged_rows(self._lineage.relation.deleted)[0], -1)
+        new = self._select_first_results(self._iterate_added_matches(shortened))
+        left_slots = np.union1d(new[0], shortened)
         entries = self._lineage.find_entries(0, left_slots)
         stored = self._lineage.read_unchanged_rows(entries)
 
@@ -69,12 +69,18 @@ class LimitedJoin:
         self._lineage.relation.delete_slots(entries[~find_members(stored_ids, prefix_ids)])
         return take_tuples(prefixes, ~find_members(prefix_ids, stored_ids))
 
-    def _iterate_added_matches(self) -> Iterator[Tuples]:
-        """Yield batches of the key matches between unchanged left rows and added right rows."""
+    def _iterate_added_matches(self, shortened: Indexes) -> Iterator[Tuples]:
+        """Yield batches of the key matches between unchanged left rows and added right rows.
+
+        The left slots in `shortened` whose prefixes are now empty are skipped, since they are joined again.
+        """
+        is_skipped = np.zeros(len(self._reader.relations[0].states), np.bool_)
+        is_skipped[shortened] = True
+        is_skipped[self._lineage.read_unchanged_rows(self._lineage.find_entries(0, shortened))[0]] = False
         slots = self._reader.relations[1].added
         keys = self._reader.right_indexes[1].read_keys(slots)
         for rows, left_slots in self._reader.left_indexes[1].iterate_matches(keys, UNCHANGED):
-            yield [left_slots, slots[rows]]
+            yield take_tuples([left_slots, slots[rows]], ~is_skipped[left_slots])
 
     def _iterate_all_matches(self, left_slots: Indexes) -> Iterator[Tuples]:
         """Yield batches of the key matches of `left_slots`. A row whose key is an error is padded."""
