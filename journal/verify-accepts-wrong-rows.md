@@ -9,9 +9,25 @@
 
 **Rejected:** Keeping a difference whenever the source's value is none of the logged ones. A counter is read between two checkpoints, so it would be reported.
 
-**Still open, as expected failures:** A wrong counter that is itself incremented looks like a right one. A missing row matters without a reference only if a
-worker has cached its key, which nothing stores.
-
 **Cost:** For logs of net changes, the scratch database also holds the logged values.
 
 **Tests:** `tests/rebuild/test_verify_unlogged_changes.py`
+
+## A wrong counter that keeps being incremented
+
+Its log has a new value at every checkpoint, and a read has the offset of none. `verify` now reads the keys whose differences it has dropped, applies a second replication
+stream to those values up to a later checkpoint of capture, and compares them with the last logged rows there. A difference of 1 is found.
+
+| Other option | Why not |
+|---|---|
+| Exit with 1 if a row was never seen equal | Every busy, correct counter would fail `verify` |
+| Accept a value between two logged ones | It misses small errors, and reports counters that also fall |
+| Let capture read incremented keys again | Each read holds the position until a late log reaches it |
+
+**Cost:** The stream's egress and the wait for two more checkpoints, if keys have changed. `verify` exits with 1 if a primary then lacks its `min-replicas-to-write`.
+
+**Limit:** A key is replayed only if it differed at the first read. A counter can be too high by exactly its increments until that read.
+
+The developer also found that the wait for capture never ended if the replication ID changed during it. It now reads the heads again.
+
+**Tests:** `tests/sources/valkey/test_replay.py`, `test_replay_has_the_rows_of_every_primary_at_a_checkpoint`, `test_head_check_of_verify_passes_after_a_promotion`

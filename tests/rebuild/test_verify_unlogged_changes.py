@@ -81,8 +81,9 @@ def test_inserted_row_is_found_for_a_cached_key_without_a_reference(examples):
     assert "id = -3" in examples["cities"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the log has a new, wrong value at every checkpoint"
-)
 def test_wrong_counter_is_found_while_it_is_incremented(examples):
     assert any(example.startswith("id = 2: points") for example in examples["tiers"])
+
+
+def test_right_counter_is_not_reported_while_it_is_incremented(examples):
+    assert not any(example.startswith("id = 0") for example in examples["tiers"])

@@ -148,6 +148,18 @@ class TableSnapshot(ABC):
         """Wait until the log has passed the read, and yield the changes since the start that it included."""
 
 
+class RowReplay(ABC):
+    """Reads some rows from the source, and follows its log from there to a checkpoint of capture."""
+
+    @abstractmethod
+    def try_reach(self, checkpoint: Checkpoint) -> bool:
+        """Return whether the rows are now as of `checkpoint`. Poll it with capture's durable checkpoint."""
+
+    @abstractmethod
+    def build_rows(self) -> pa.Table:
+        """Return the rows that exist at the reached checkpoint, and whose values follow from the log."""
+
+
 @dataclass(frozen=True)
 class SessionRequest:
     """What a session captures, and where it resumes.
@@ -329,10 +341,12 @@ class Source(ABC, Generic[ConfigT]):
     Attributes:
         logs_every_write: False if the log has only the net changes between checkpoints.
         has_replication_slots: Whether `list_shards_with_logs` shows every shard that reads the database.
+        computes_logged_rows: Whether capture computes logged rows from its own copy, which may be wrong.
     """
 
     logs_every_write = False
     has_replication_slots = False
+    computes_logged_rows = False
 
     def __init__(self, context: ShardContext[ConfigT]) -> None:
         self.context = context
@@ -380,6 +394,10 @@ class Source(ABC, Generic[ConfigT]):
 
         It serves a process that has no session. `position` is the durable one of the process that does.
         """
+
+    def open_replay(self, table: TableSchema, keys: pa.Table) -> AbstractContextManager[RowReplay]:
+        """Replay the rows with the primary keys in `keys`. Needed only if `computes_logged_rows`."""
+        raise NotImplementedError
 
     def compile_kernels(self) -> None:
         """Compile the decoder's loops before their first use, which takes seconds on a new machine."""

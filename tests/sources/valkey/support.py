@@ -3,6 +3,7 @@
 import contextlib
 import re
 
+import pyarrow as pa
 import pytest
 import valkey
 
@@ -10,6 +11,7 @@ from crossfeed.config.sources import ValkeyConfig
 from crossfeed.sources.registry import create_source
 from crossfeed.testbed.servers import ValkeyServer
 from tests.sources.replica import Replica
+from tests.waiting import wait_until
 
 TABLES = {
     "tiers": {
@@ -107,6 +109,23 @@ def assert_converges(replica, client):
     expected = fetch_expected_rows(client)
     replica.catch_up()
     assert dict(replica.rows) == expected
+
+
+def replay_rows(replica, table_name, write_keys):
+    """Return the replayed rows at the replica's last checkpoint. `write_keys` precedes each checkpoint."""
+
+    def try_reach_next_checkpoint():
+        write_keys()
+        replica.catch_up()
+        return replay.try_reach(replica.checkpoint)
+
+    table = replica.tables[table_name]
+    keys = pa.Table.from_pylist(list(replica.rows[table_name].values()), table.arrow_schema)
+    with replica.source.open_replay(table, keys) as replay:
+        for _ in range(2):  # The first checkpoint can have the offset of the reads.
+            wait_until(try_reach_next_checkpoint)
+        rows = replay.build_rows().to_pylist()
+    return {tuple(row[name] for name in table.primary_key): row for row in rows}
 
 
 def count_calls(client, *command_names):

@@ -7,11 +7,15 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import pytest
 
 from crossfeed.model.changes import Operation
 from crossfeed.model.errors import TransientError
+from crossfeed.model.positions import Checkpoint
 from crossfeed.sources.base import SessionRequest
+from crossfeed.sources.valkey.state import ResumeToken, decode_record
+from crossfeed.sources.valkey.stream import open_stream_at_head
 from crossfeed.testbed.proxy import Proxy
 from tests.sources.valkey.support import (
     TABLES,
@@ -110,6 +114,36 @@ def test_database_of_a_stream_without_select_is_found(tmp_path, server, client, 
         with start_replica(followed.url.removesuffix("0") + "3") as replica:
             wait_until(is_write_interpreted)
             assert_converges(replica, client)
+
+
+def test_database_from_a_fork_before_the_streams_start_is_not_used(server, client, monkeypatch):
+    def open_after_fork_and_write(connection, source_client, info):
+        wait_until(lambda: client.info("stats")["total_forks"])
+        run_commands(client, "HSET tier:1 points 1")
+        return open_stream_at_head(connection, source_client, source_client.fetch_info("replication"))
+
+    def get_selected_database():
+        return decode_record(replica.checkpoint.resume_token, ResumeToken).selected_database
+
+    run_commands(client, "CONFIG SET repl-diskless-sync-delay 0; SELECT 3")
+    monkeypatch.setattr("crossfeed.sources.valkey.stream.open_stream_at_head", open_after_fork_and_write)
+    with start_replica(server.url.removesuffix("0") + "3") as replica:
+        replica.read_until(lambda: get_selected_database() is not None)
+        run_commands(client, "HINCRBY tier:1 points 1")
+        assert_converges(replica, client)
+
+
+def test_database_in_the_token_of_an_earlier_release_is_not_used(server, client):
+    with start_replica(server.url) as replica:
+        run_commands(client, "HSET tier:1 points 1")
+        replica.catch_up()
+        replication_id = client.info("replication")["master_replid"]
+        token = msgspec.msgpack.encode({"replication_id": replication_id, "selected_database": 3})
+        replica.checkpoint = Checkpoint(replica.checkpoint.position, token)
+        replica.reopen()
+        run_commands(client, "HINCRBY tier:1 points 1")
+        assert_converges(replica, client)
+        assert replica.checkpoint.position.generation == 1
 
 
 def test_increments_during_scan_and_backfill_count_once(server, client):

@@ -16,7 +16,14 @@ from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers.valkey_groups import ValkeyClusterNode
 from tests.background import run_repeatedly
 from tests.rebuild.support import ObservedPipeline
-from tests.sources.valkey.support import build_source, connect, count_calls, run_commands, start_replica
+from tests.sources.valkey.support import (
+    build_source,
+    connect,
+    count_calls,
+    replay_rows,
+    run_commands,
+    start_replica,
+)
 from tests.waiting import wait_until
 
 PAIR_COUNT = 60
@@ -678,3 +685,9 @@ def test_table_reader_gives_each_key_as_clients_read_it_during_a_migration(clust
 
     source = build_source(cluster.nodes[0].url, TABLES)
     assert (read_values("counts", "count"), read_values("accounts", "side")) == ([7], [0, 1])
+
+
+def test_replay_has_the_rows_of_every_primary_at_a_checkpoint(cluster):
+    with start_replica(cluster.nodes[0].url, TABLES) as replica:
+        rows = replay_rows(replica, "accounts", lambda: list(map(cluster.try_transfer, range(PAIR_COUNT))))
+        assert rows == replica.rows["accounts"]

@@ -118,6 +118,32 @@ def test_published_write_survives_a_failover_that_loses_it(servers):
         assert (2,) in replica.rows["tiers"]
 
 
+def test_replica_that_is_behind_the_stored_position_is_not_scanned(servers):
+    primary, standby, proxy = servers
+    with start_replica(primary.url) as replica:
+        proxy.set_delay(600, log_only=True)
+        run_commands(connect(primary), "HSET tier:2 points 2")
+        replica.catch_up()
+        replica.source = build_source(standby.url)
+        with pytest.raises(TransientError, match="has not reached the captured offset"):
+            replica.reopen()
+        run_commands(connect(standby), f"REPLICAOF 127.0.0.1 {primary.port}")
+        offset = replica.checkpoint.position.offset
+        wait_until(lambda: connect(standby).info("replication")["master_repl_offset"] >= offset)
+        replica.reopen()
+        replica.catch_up()
+        assert (2,) in replica.rows["tiers"] and replica.checkpoint.position.generation == 1
+
+
+def test_head_check_of_verify_passes_after_a_promotion(servers):
+    _, standby, _ = servers
+    with start_replica(standby.url) as replica:
+        has_reached = replica.source.create_head_check(replica.tables["tiers"], replica.checkpoint.position)
+        run_commands(connect(standby), "REPLICAOF NO ONE")
+        replica.reopen()
+        replica.read_until(lambda: has_reached(replica.checkpoint.position), timeout=20)
+
+
 def test_lag_is_reported_as_unknown_until_the_primary_answers(servers, monkeypatch):
     primary, standby, proxy = servers
     monkeypatch.setattr("crossfeed.sources.waits.REPORT_DELAY", 0)

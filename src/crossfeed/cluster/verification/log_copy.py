@@ -13,7 +13,7 @@ from pathlib import Path
 
 from crossfeed.model.changes import Changes
 from crossfeed.model.errors import TransientError
-from crossfeed.model.positions import Position
+from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import PipelineStorage
@@ -38,7 +38,8 @@ class LogCopy:
         self._objects = LocalObjectStore(directory)
         self._names: dict[int, str] = {}
         self._next_sequence = 0
-        self._position: Position | None = None  # All segments up to it are copied or lost.
+        # All segments up to this checkpoint are copied or lost. The sequence number is that of the next one.
+        self._end: tuple[Checkpoint | None, int] = (None, 0)
         self._is_closed = threading.Event()
         self._copy_new_segments()
         self._thread = threading.Thread(target=self._copy_until_closed, daemon=True)
@@ -52,17 +53,23 @@ class LogCopy:
         return checkpoint.position
 
     def wait_until(
-        self, cursor: Cursor, has_reached: Callable[[Position], bool], stall_timeout: float
-    ) -> None:
-        """Wait until the log of `cursor` is copied up to a position that satisfies `has_reached`."""
+        self, cursor: Cursor, has_reached: Callable[[Checkpoint], bool], stall_timeout: float
+    ) -> int:
+        """Wait until the log of `cursor` is copied up to a checkpoint that satisfies `has_reached`.
+
+        Returns the sequence number of the first segment after that checkpoint.
+        """
         position, deadline = None, 0.0
         while True:
-            if self._position != position or not deadline:
-                position, deadline = self._position, time.monotonic() + stall_timeout
+            checkpoint, end_sequence = self._end
+            previous_position, position = position, checkpoint.position if checkpoint else None
+            if position != previous_position or not deadline:
+                deadline = time.monotonic() + stall_timeout
             if position and position.generation > cursor.position.generation:
                 raise IncompleteLogError(f"the log of {self._label} has been replaced")
-            if position and position.log_offset >= cursor.position.log_offset and has_reached(position):
-                return
+            includes_cursor = position and position.log_offset >= cursor.position.log_offset
+            if checkpoint and includes_cursor and has_reached(checkpoint):
+                return end_sequence
             if time.monotonic() > deadline:
                 raise TransientError(
                     f"{self._label} differs from its mirror, but capture has not advanced for "
@@ -71,8 +78,10 @@ class LogCopy:
                 )
             time.sleep(_POLL_INTERVAL)
 
-    def read_changes(self, cursor: Cursor, table_name: str) -> Iterator[Changes]:
-        """Yield the copied changes to a table after `cursor`."""
+    def read_changes(
+        self, cursor: Cursor, table_name: str, end_sequence: int | None = None
+    ) -> Iterator[Changes]:
+        """Yield the copied changes to a table after `cursor`, and before the segment `end_sequence`."""
         record, offset = self._fetch_record(), cursor.position.log_offset
         if error := record.table_errors.get(table_name):
             raise TransientError(
@@ -82,7 +91,7 @@ class LogCopy:
             raise IncompleteLogError(f"the changes to table {table_name!r} were delayed by an error")
         if (gap := record.table_gaps.get(table_name)) and offset < gap.offset:
             raise IncompleteLogError(gap.cause)
-        for sequence in range(cursor.sequence, self._next_sequence):
+        for sequence in range(cursor.sequence, self._next_sequence if end_sequence is None else end_sequence):
             if sequence not in self._names:
                 raise IncompleteLogError(f"a segment of {self._label} was deleted before it could be read")
             if part := read_segment(self._objects, self._names[sequence]).parts.get(table_name):
@@ -126,4 +135,4 @@ class LogCopy:
         with ThreadPoolExecutor(_THREAD_COUNT) as executor:
             list(executor.map(copy_segment, sequences))
         self._next_sequence = log.next_sequence
-        self._position = record.checkpoint.position if record.checkpoint else None
+        self._end = (record.checkpoint, log.next_sequence)

@@ -6,7 +6,8 @@ mirror is wrong. A value that the log does write is replaced in a later version,
 So a difference is dropped exactly if the log writes that column of that row, or inserts or deletes the row.
 
 A log of net changes has whole rows, which capture may build from its own, equally wrong copy. There, an
-update counts as a write only of the columns in which it differs from the mirror.
+update counts as a write only of the columns in which it differs from the mirror. That excuses a wrong
+counter too, so `replay_check` then compares the logged values of the dropped rows with the source.
 
 Such a log also omits a value that changes and changes back between two checkpoints, and a commit may
 be in a log before queries see it. Therefore the source is read again, and a row is reported only if it
@@ -23,6 +24,7 @@ import pyarrow as pa
 from crossfeed.cluster.verification.database import define_columns, insert_rows
 from crossfeed.cluster.verification.log_copy import LogCopy
 from crossfeed.cluster.verification.needed_rows import NeededRows
+from crossfeed.cluster.verification.replay_check import find_wrong_logged_rows
 from crossfeed.cluster.verification.report import EXAMPLE_COUNT, Difference, format_value_sql
 from crossfeed.columnar.arrays import compare_arrays, get_arrays
 from crossfeed.model.changes import Changes, Operation
@@ -36,6 +38,7 @@ from crossfeed.sources.warehouse import coalesce_tables
 from crossfeed.storage.records import Cursor
 
 _NET_LOG_CONFIRMATION_COUNT = 4
+_REPLAY_COUNT = 2  # A read from a replica omits an expired field just before the log deletes it.
 _DESCRIPTIONS = {
     "missing": "in the source but not in the mirror",
     "extra": "in the mirror but not in the source",
@@ -68,19 +71,45 @@ class MirrorCheck:
     def find_differences(
         self, read_mirror_rows: ReadRows, cursor: Cursor, log: LogCopy, stall_timeout: float
     ) -> tuple[Difference, ...]:
-        required_count = 1 if self._source.logs_every_write else _NET_LOG_CONFIRMATION_COUNT
-        suspect_count, confirmation_count = None, 0
-        while confirmation_count < required_count:
-            self._read_suspects(read_mirror_rows, is_first_read=suspect_count is None)
+        self._read_suspects(read_mirror_rows, is_first_read=True)
+        if self._source.computes_logged_rows:
+            self._database.execute(f"CREATE TABLE first_suspects AS SELECT {self._keys} FROM suspects")
+        self._confirm_suspects(read_mirror_rows, cursor, log, stall_timeout)
+        if self._source.computes_logged_rows:
+            self._add_wrong_logged_rows(cursor, log, stall_timeout)
+        return tuple(filter(None, map(self._describe_suspects, _DESCRIPTIONS)))
+
+    def _confirm_suspects(
+        self, read_mirror_rows: ReadRows, cursor: Cursor, log: LogCopy, stall_timeout: float
+    ) -> None:
+        def drop_written_until_head() -> int:
+            """Return the number of remaining suspects."""
             if self._count_suspects():
                 has_reached = self._source.create_head_check(self._table, log.fetch_position())
-                log.wait_until(cursor, has_reached, stall_timeout)
+                log.wait_until(cursor, lambda checkpoint: has_reached(checkpoint.position), stall_timeout)
                 self._drop_written(log.read_changes(cursor, self._table.name))
-            previous_count, suspect_count = suspect_count, self._count_suspects()
-            if suspect_count == 0:
-                return ()
+            return self._count_suspects()
+
+        required_count = 1 if self._source.logs_every_write else _NET_LOG_CONFIRMATION_COUNT
+        suspect_count, confirmation_count = drop_written_until_head(), 0
+        while suspect_count and confirmation_count < required_count:
+            self._read_suspects(read_mirror_rows, is_first_read=False)
+            previous_count, suspect_count = suspect_count, drop_written_until_head()
             confirmation_count = confirmation_count + 1 if suspect_count == previous_count else 0
-        return tuple(filter(None, map(self._describe_suspects, _DESCRIPTIONS)))
+
+    def _add_wrong_logged_rows(self, cursor: Cursor, log: LogCopy, stall_timeout: float) -> None:
+        """Return to `suspects` the dropped rows whose logged values differ from the source's."""
+        query = (
+            f"SELECT DISTINCT {self._keys} FROM first_suspects "
+            f"ANTI JOIN suspects ON {self._format_key_match('first_suspects')}"
+        )
+        rows = self._database.sql(query).to_arrow_table().rename_columns(list(self._table.key_names))
+        for _ in range(_REPLAY_COUNT):
+            if not rows.num_rows:
+                return
+            rows, logged = find_wrong_logged_rows(self._source, self._table, rows, cursor, log, stall_timeout)
+        part = RowDifferences(missing=rows[:0], extra=rows[:0], changed=rows, changed_stored=logged)
+        insert_rows(self._database, "suspects", self._build_suspects(part))
 
     def _read_suspects(self, read_mirror_rows: ReadRows, is_first_read: bool) -> None:
         """Set `suspects` to the rows that differ now and, after the first read, differed before."""

@@ -326,7 +326,13 @@ class Cluster(ServerGroup):
         text = ",".join(f"{token.replication_id}:{token.offset}" for token in tokens)
         self._committed_owners = self._owners
         token = ResumeToken(
-            None, None, tokens, self._next_node_number, self._url.addresses, key_owners=self._owners
+            None,
+            None,
+            tokens,
+            self._next_node_number,
+            self._url.addresses,
+            key_owners=self._owners,
+            has_proven_databases=True,
         )
         return Checkpoint(Position(self._generation, self._offset, text), msgspec.msgpack.encode(token))
 

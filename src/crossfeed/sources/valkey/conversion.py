@@ -65,6 +65,15 @@ def convert_values(values: pa.Array, sql_type: str, *, is_key: bool) -> Cells:
     return Cells(cells.values, pc.coalesce(errors, cells.errors))
 
 
+def format_key_values(values: pa.ChunkedArray, sql_type: str) -> list[bytes]:
+    """Return the canonical text of each of `values`, which `convert_values` has accepted in a key."""
+    if sql_type not in ("BLOB", "VARCHAR"):
+        with _get_database().cursor() as cursor:
+            cursor.register("keys", pa.table({"value": values}))
+            values = cursor.sql(f"SELECT value::{sql_type}::VARCHAR FROM keys").to_arrow_table()[0]
+    return values.cast(pa.large_binary()).to_pylist()
+
+
 def _parse_canonical_integers(texts: pa.Array, arrow_type: pa.DataType) -> pa.Array | None:
     """The common case, for which Arrow is several times faster than a query."""
     with suppress(pa.ArrowInvalid):

@@ -33,15 +33,15 @@ class DatabaseProbe:
     """Reads the reply to a PSYNC that the server does not continue. `data` is what has arrived of it."""
 
     def __init__(self, connection: Connection, data: bytes = b"") -> None:
-        self._connection = connection
+        self.connection = connection
         self._data = data
         self._is_closed = False
 
     def check_reply(self) -> None:
         """Raise if the server has rejected the request."""
-        self._data += self._connection.poll(_POLL_SECONDS)
+        self._data += self.connection.poll(_POLL_SECONDS)
         if match := _ERROR_PATTERN.match(self._data):
-            raise self._connection.translate_error_reply("PSYNC", match[1].decode(errors="replace"))
+            raise self.connection.translate_error_reply("PSYNC", match[1].decode(errors="replace"))
 
     def poll_selection(self) -> Selection | None:
         """Return the result if it has arrived. After a failure, only a SELECT reveals the database."""
@@ -59,4 +59,4 @@ class DatabaseProbe:
 
     def close(self) -> None:
         self._is_closed = True
-        self._connection.close()
+        self.connection.close()

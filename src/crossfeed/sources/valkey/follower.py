@@ -28,7 +28,7 @@ from crossfeed.model.errors import TransientError
 from crossfeed.sources.valkey.client import Client, KeyRead
 from crossfeed.sources.valkey.interpreter import Interpreter
 from crossfeed.sources.valkey.replication_info import WriteQuorum
-from crossfeed.sources.valkey.stream import StreamStart
+from crossfeed.sources.valkey.stream import StreamStart, restart_probe
 from crossfeed.sources.valkey.table_copy import Scan, TableCopy, Value
 
 # A transaction blocks the server for about a microsecond per key.
@@ -64,6 +64,7 @@ class Follower:
         self._quorum = WriteQuorum(client)
         self.stream = start.stream
         self._probe = start.probe
+        self._start_offset = start.stream.offset
         self._tables = tables
         for table in () if start.is_continued else tables:
             table.start_scan()
@@ -149,7 +150,10 @@ class Follower:
             and selection.replication_id == self.stream.replication_id
             and selection.offset <= self.stream.offset
         ):
-            self.interpreter.selected_database = selection.database
+            if selection.offset < self._start_offset:  # The stream may have missed a SELECT in between.
+                self._probe = restart_probe(self._probe)
+            else:
+                self.interpreter.selected_database = selection.database
 
     def _get_offset(self, info: Mapping[str, str]) -> int:
         self.check_server(info)

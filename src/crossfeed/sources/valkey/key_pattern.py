@@ -64,7 +64,15 @@ class KeyPattern:
         self.lua_suffix_pattern = "^.*" if allows_colons else f"^{'[^:]*:' * colon_count}[^:]*$"
         self.match = re.compile(regex.encode()).fullmatch
         self._regex = regex
+        self._template = "".join(
+            literal.replace("%", "%%") + ("" if name is None else "%b")
+            for literal, name, _, _ in string.Formatter().parse(text)
+        ).encode()
         self._literal_sizes = literal_sizes
+
+    def format_key(self, values: tuple[bytes, ...]) -> bytes:
+        """Return the key whose placeholders have `values`."""
+        return self._template % values
 
     def split_keys(self, keys: pa.Array) -> dict[str, pa.Array]:
         """Return the bytes of each placeholder in the binary array `keys`, which all match."""

@@ -92,7 +92,13 @@ class ServerGroup(ABC):
             connection = Connection(self._context, client.connection.address, self._url.login)
             return self._resources.enter_context(contextlib.closing(connection))
 
-        WriteQuorum(client).check_replicas(client.fetch_info("replication"))
+        info = client.fetch_info("replication")
+        WriteQuorum(client).check_replicas(info)
+        # A server that has lost writes for good has another replication ID.
+        if info["master_replid"] == replication_id and int(info["master_repl_offset"]) < offset:
+            raise TransientError(
+                f"{client.connection.label} is a replica that has not reached the captured offset {offset}."
+            )
         return open_stream(connect, client, replication_id, offset, selected_database)
 
 
@@ -151,6 +157,7 @@ class SingleServer(ServerGroup):
             self._follower.interpreter.selected_database,
             url_addresses=self._url.addresses,
             sentinel_primary=self._sentinel_primary,
+            has_proven_databases=True,
         )
         position = Position(self._generation, stream.offset, f"{stream.replication_id}:{stream.offset}")
         return Checkpoint(position, msgspec.msgpack.encode(token))

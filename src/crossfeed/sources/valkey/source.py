@@ -12,10 +12,11 @@ from crossfeed.model.errors import ConfigError, ProblemList
 from crossfeed.model.names import find_name_matches
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import TableDescription, TableSchema
-from crossfeed.sources.base import SessionRequest, Source, SourceSession
+from crossfeed.sources.base import RowReplay, SessionRequest, Source, SourceSession
 from crossfeed.sources.identity import SourceIdentity
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.packed_values import pack_fields, unpack_columns
+from crossfeed.sources.valkey.replay import KeyReplay
 from crossfeed.sources.valkey.replication_info import WriteQuorum
 from crossfeed.sources.valkey.session import ValkeySession
 from crossfeed.sources.valkey.slot_imports import compute_slot, expand_ranges
@@ -28,6 +29,8 @@ _SAMPLE_KEY_COUNT = 1000
 
 
 class ValkeySource(Source[ValkeyConfig]):
+    computes_logged_rows = True
+
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
         layout = TableLayout(self.context, self._resolve_table_name(".".join(name_parts)))
         with connect_to_primaries(self.context) as clients:
@@ -81,16 +84,27 @@ class ValkeySource(Source[ValkeyConfig]):
             yield (rows for client in clients for rows in _scan_rows(client, layout, clients))
 
     def create_head_check(self, table: TableSchema, position: Position) -> Callable[[Position], bool]:
-        with connect_to_primaries(self.context) as clients:
-            infos = [client.fetch_info("replication") for client in clients]
+        def fetch_heads() -> dict[str, int]:
+            with connect_to_primaries(self.context) as clients:
+                infos = [client.fetch_info("replication") for client in clients]
+            return {info["master_replid"]: int(info["master_repl_offset"]) for info in infos}
+
+        heads = fetch_heads()
 
         def includes_heads(later: Position) -> bool:
+            nonlocal heads
             offsets = dict(part.split(":") for part in later.text.split(","))
-            return all(
-                int(offsets.get(i["master_replid"], -1)) >= int(i["master_repl_offset"]) for i in infos
-            )
+            if not heads.keys() <= offsets.keys():  # A failover may have ended one of those streams.
+                heads = fetch_heads()
+            return all(int(offsets.get(replication_id, -1)) >= head for replication_id, head in heads.items())
 
         return includes_heads
+
+    @contextlib.contextmanager
+    def open_replay(self, table: TableSchema, keys: pa.Table) -> Iterator[RowReplay]:
+        layout = TableLayout(self.context, table.name, table.columns)
+        with connect_to_primaries(self.context) as clients, contextlib.ExitStack() as resources:
+            yield KeyReplay(self.context, clients, layout, layout.format_keys(keys), resources)
 
     def compile_kernels(self) -> None:
         unpack_columns(pa.array([pack_fields([None])], pa.large_binary()), 1)

@@ -63,6 +63,7 @@ class ResumeToken(Record):
     Attributes:
         url_addresses: `nodes` and `sentinel_primary` are tried only while the URL still has these.
         key_owners: For each key that has different values on several nodes, the number of its owner.
+        has_proven_databases: False in the token of a release that could store a wrong `selected_database`.
     """
 
     replication_id: str | None
@@ -72,6 +73,12 @@ class ResumeToken(Record):
     url_addresses: list[Address] = []
     sentinel_primary: SentinelPrimary | None = None
     key_owners: dict[bytes, int] = {}
+    has_proven_databases: bool = False
+
+    def __post_init__(self) -> None:
+        if not self.has_proven_databases:
+            self.selected_database = None
+            self.nodes = [msgspec.structs.replace(node, selected_database=None) for node in self.nodes]
 
 
 class ChunkDescriptor(Record):

@@ -9,7 +9,7 @@ import itertools
 import re
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from crossfeed.model.errors import TransientError
@@ -195,13 +195,24 @@ def open_stream(
         if time.monotonic() > deadline:
             raise TransientError(f"{connection.label} has not created a replication backlog after PSYNC.")
         time.sleep(0.01)
-    stream = ReplicationStream(connect(), client, info["master_replid"], int(info["master_repl_offset"]))
+    return StreamStart(open_stream_at_head(connect(), client, info), False, None, probe)
+
+
+def open_stream_at_head(connection: Connection, client: Client, info: Mapping[str, str]) -> ReplicationStream:
+    """Start at the offset in `info`, which is a recent reply to `INFO replication`."""
+    stream = ReplicationStream(connection, client, info["master_replid"], int(info["master_repl_offset"]))
     if stream.resync_reply is not None:
         raise TransientError(
             f"{connection.label}: the replication backlog does not reach back to the last INFO reply.",
             "If this repeats, raise repl-backlog-size.",
         )
-    return StreamStart(stream, False, None, probe)
+    return stream
+
+
+def restart_probe(probe: DatabaseProbe) -> DatabaseProbe:
+    """Ask again, on the connection of the finished `probe`."""
+    probe.connection.open()
+    return _start_probe(probe.connection)
 
 
 def _start_probe(connection: Connection) -> DatabaseProbe:

@@ -13,7 +13,7 @@ from crossfeed.model.errors import ConfigError, DataError
 from crossfeed.model.schema import Column, TableSchema
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.error_cells import build_rows
-from crossfeed.sources.valkey.conversion import convert_values
+from crossfeed.sources.valkey.conversion import convert_values, format_key_values
 from crossfeed.sources.valkey.key_pattern import KeyPattern
 from crossfeed.sources.valkey.packed_values import unpack_columns
 
@@ -80,6 +80,13 @@ class TableLayout:
             ),
             lambda name, index: raw_columns[name][index],
         )
+
+    def format_keys(self, rows: pa.Table) -> list[bytes]:
+        """Return the key of each of `rows` whose primary key has no error."""
+        rows = rows.select(self.schema.primary_key).drop_null()
+        types = {column.name: column.type for column in self.schema.columns}
+        columns = [format_key_values(rows[name], types[name]) for name in self.schema.primary_key]
+        return list(map(self.pattern.format_key, zip(*columns, strict=True)))
 
     def _build_error(self, column: Column, key: bytes, value: bytes) -> DataError:
         fallback_type = "VARCHAR" if value.decode(errors="ignore").encode() == value else "BLOB"
