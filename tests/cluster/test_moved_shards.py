@@ -1,11 +1,17 @@
 """A shard's URL leads to a database that has restarted since another shard last read it."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
-from crossfeed.cluster.capture.identity import compute_url_digests, store_database_id, verify_identity
+from crossfeed.cluster.capture.identity import (
+    compute_url_digests,
+    drop_logs_of_moved_shards,
+    store_database_id,
+    verify_identity,
+)
 from crossfeed.cluster.capture.retention import abandon_log
 from crossfeed.config.definitions import UNKNOWN_URL
 from crossfeed.model.errors import TransientError
@@ -88,3 +94,18 @@ def test_new_log_does_not_wait_for_a_node_with_a_local_url(tmp_path, other_urls,
     if previous_urls:
         record_session(create_source(previous_urls, 1, ""), own)
     assert verify_identity(create_source(urls, 1, ""), [], own, metadata) == ""
+
+
+@pytest.mark.parametrize(("other_urls", "is_dropped"), [("ab", False), ("ba", True)])
+def test_slot_is_dropped_once_its_shard_has_a_log_in_a_clone(tmp_path, monkeypatch, other_urls, is_dropped):
+    monkeypatch.setattr("crossfeed.cluster.capture.identity._create_source_at", create_owner := Mock())
+    metadata = SqliteMetadataStore(tmp_path / "metadata")
+    value = replace(
+        CaptureRecord(1, Stream("log"), Stream("state")),
+        checkpoint=Checkpoint(Position(1, 1)),
+        locations=frozenset(other_urls[0]),
+    )
+    record = OwnedRecord.acquire(metadata, ShardId("erp", 0).key, CaptureRecord, lambda _: value)
+    store_database_id(create_source(other_urls, 0, "id"), "id", record)
+    drop_logs_of_moved_shards(create_source("ba", 1, "id", [0, 1]), "id", metadata)
+    assert create_owner.return_value.drop.call_count == is_dropped

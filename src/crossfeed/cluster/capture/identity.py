@@ -106,7 +106,13 @@ def drop_logs_of_moved_shards(source: Source, database_id: str, metadata: Metada
         if shard_id.shard == source.context.shard:
             return False
         other = read_record(metadata, shard_id.key, CaptureRecord)
-        return other is not None and (other.checkpoint is None or other.database_id not in ("", database_id))
+        if other is None:
+            return False
+        # A clone has the same `database_id`. So a log that is from the shard's present URL counts too.
+        urls = source.context.config.urls
+        has_own_url = shard_id.shard < len(urls) and other.url_digest == _digest_url(urls[shard_id.shard])
+        is_in_clone = has_own_url and bool(other.locations)
+        return other.checkpoint is None or other.database_id not in ("", database_id) or is_in_clone
 
     try:
         if len(source.context.config.urls) > 1:
