@@ -1,9 +1,12 @@
 """How long a lost or slow capture delays its shard."""
 
+import time
+from unittest.mock import MagicMock
 from urllib.parse import urlsplit
 
 import pytest
 
+from crossfeed.cluster.capture.role import _ActiveCapture
 from crossfeed.cluster.lease import LEASE_DURATION
 from crossfeed.config.pipeline import Config
 from crossfeed.storage.owned_record import read_record
@@ -34,6 +37,16 @@ def test_lease_leaves_a_capture_with_a_slow_route_to_its_source(cluster):
         wait_until(has_moved)
         execute_sql(url, "DELETE FROM orders WHERE id = 1")
         cluster.wait_for_rows("ids", [(2,)])
+
+
+@pytest.mark.parametrize(("silent_seconds", "is_behind"), [(0, False), (4000, True)])
+def test_session_that_returns_no_batch_makes_its_lease_probe_the_route(silent_seconds, is_behind):
+    capture = MagicMock(_last_success_at=time.monotonic() - silent_seconds)
+    capture._config.get_segment_interval.return_value = 3600
+    capture._has_stopped.wait.side_effect = [False, True]
+    _ActiveCapture._report_waits(capture)
+    calls = capture._lease.report_progress.call_args_list
+    assert [call.kwargs for call in calls] == [{"is_behind": True}] * is_behind
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/limit-9-slow-route-to-source.md")

@@ -417,6 +417,9 @@ class _ActiveCapture:
         """Log and report each change of the overdue waits. The threads that wait cannot do that."""
         while not self._has_stopped.wait(_WAIT_POLL_INTERVAL):
             session = self._lookups.session
+            silent_seconds = time.monotonic() - self._last_success_at
+            if session and silent_seconds > _MAX_HEALTHY_LAG + self._config.get_segment_interval():
+                self._lease.report_progress(is_behind=True)  # A standby may have a route to the source.
             error = session.background_error if session else None
             if isinstance(error, TransientError) and not self._errors.message:
                 self._send_report(str(error))  # The log's thread may take another timeout to notice.
