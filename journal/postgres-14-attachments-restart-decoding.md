@@ -14,3 +14,4 @@ Rejected: skipping the restart for an empty partition. A `TRUNCATE` in the creat
 Cost: one DDL transaction for each attachment on 14. A role without `CREATE` on the database, or an open writer of the partition, still
 causes the restart.
 Tests: `test_attachment_keeps_the_decoding_process`, and the two that follow it for those restarts.
+Expected failure: `test_attachment_keeps_the_decoding_process_of_a_role_without_create`.

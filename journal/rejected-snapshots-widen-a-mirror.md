@@ -23,3 +23,5 @@ starts of the history. Three statements that each fail a lookup, with no success
 
 **Tests:** `test_one_rejection_covers_all_snapshots_that_may_precede_the_ddl`, `test_history_that_ddl_has_advanced_is_not_outrun`,
 `test_mirror_is_widened_if_ddl_keeps_invalidating_new_snapshots`
+
+**Expected failure:** `test_lookup_succeeds_while_the_log_is_behind_a_rewrite`. `VACUUM FULL` keeps a snapshot's rows, but a rewrite by `ALTER TABLE` does not, and a lookup sees only a new file.

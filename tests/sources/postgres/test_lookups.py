@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 
 from crossfeed.model.concurrency import map_in_threads
-from crossfeed.model.errors import TableLockedError, TransientError
+from crossfeed.model.errors import TableAlteredError, TableLockedError, TransientError
 from crossfeed.model.predicates import Comparison
 from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.lookups import _MAX_CONNECTION_COUNT
@@ -424,7 +424,6 @@ def test_lookup_after_a_lock_timeout_still_waits_for_a_short_lock(orders):
             assert replica.assert_lookup(replica.tables["orders"], ALL_IDS) == 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lookup keeps its connection while it waits")
 def test_lookups_of_a_locked_table_leave_a_connection_for_other_tables(orders):
     def count_waiting_lookups():
         time.sleep(0.1)
@@ -444,3 +443,23 @@ def test_lookups_of_a_locked_table_leave_a_connection_for_other_tables(orders):
         ]
         while not any(future.done() for future in futures):
             assert count_waiting_lookups() < _MAX_CONNECTION_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lookup keeps its connection while it waits")
+def test_lookups_of_two_blocked_tables_leave_a_connection_for_other_tables(orders):
+    orders.execute("CREATE TABLE rates (id int PRIMARY KEY)")
+    with (
+        retain_history(orders, "orders", "rates", limits=ONE_SNAPSHOT) as replica,
+        contextlib.ExitStack() as readers,
+    ):
+        lookups, tables = replica.session._lookups, list(replica.tables.values())
+        for index in range(_MAX_CONNECTION_COUNT):
+            readers.enter_context(lookups._open_reader(tables[index % 2], replica.checkpoint.position))
+        assert lookups._connection_slots.acquire(blocking=False)
+
+
+@pytest.mark.xfail(strict=True, raises=TableAlteredError, reason="any new file invalidates a snapshot")
+def test_lookup_succeeds_while_the_log_is_behind_a_rewrite(orders):
+    with retain_history(orders, "orders", limits=ONE_SNAPSHOT) as replica:
+        orders.execute("VACUUM FULL orders")
+        assert replica.assert_lookup(replica.tables["orders"], ALL_IDS) == 100

@@ -16,6 +16,7 @@ from tests.waiting import wait_until
 
 ATTACH_SPARE = "ALTER TABLE parts ATTACH PARTITION spare FOR VALUES FROM (20) TO (30)"
 ATTACH_LOW = "ALTER TABLE parts ATTACH PARTITION low FOR VALUES FROM (0) TO (10)"
+SENDER_QUERY = "SELECT active_pid FROM pg_replication_slots WHERE slot_name = %s"
 
 
 @pytest.fixture
@@ -396,15 +397,14 @@ def test_column_that_only_a_partition_generates_is_refused_if_used(parts, is_use
 @pytest.mark.parametrize("statement", ["TRUNCATE new", "INSERT INTO new VALUES (40)"])
 def test_attachment_keeps_the_decoding_process(parts, monkeypatch, statement):
     monkeypatch.setattr(schema_changes, "_ATTACH_INVALIDATION_VERSION", float("inf"))
-    sender_query = "SELECT active_pid FROM pg_replication_slots WHERE slot_name = %s"
     with parts.replicate("parts") as replica:
-        sender_pid = parts.fetch_value(sender_query, [parts.object_name])
+        sender_pid = parts.fetch_value(SENDER_QUERY, [parts.object_name])
         parts.execute(f"CREATE TABLE new (LIKE parts); {statement}")
         parts.execute("ALTER TABLE parts ATTACH PARTITION new FOR VALUES FROM (40) TO (50)")
         replica.catch_up()
         parts.execute("INSERT INTO parts VALUES (41)")
         parts.assert_replicated(replica)
-        assert parts.fetch_value(sender_query, [parts.object_name]) == sender_pid
+        assert parts.fetch_value(SENDER_QUERY, [parts.object_name]) == sender_pid
 
 
 def test_open_writer_of_an_attached_partition_is_captured(parts, monkeypatch):
@@ -419,13 +419,29 @@ def test_open_writer_of_an_attached_partition_is_captured(parts, monkeypatch):
         parts.assert_replicated(replica)
 
 
-def test_role_that_cannot_create_a_publication_captures_an_attached_partition(parts, monkeypatch):
-    monkeypatch.setattr(schema_changes, "_ATTACH_INVALIDATION_VERSION", float("inf"))
+def reopen_as_reader(parts, replica):
     role = f"{parts.connection.info.dbname}_reader"
     parts.execute(f"CREATE ROLE {role} LOGIN REPLICATION; GRANT SELECT ON parts TO {role}")
+    replica.source = create_postgres_source(parts.url.replace("postgres@", f"{role}@"))
+    replica.reopen()
+
+
+def test_role_that_cannot_create_a_publication_captures_an_attached_partition(parts, monkeypatch):
+    monkeypatch.setattr(schema_changes, "_ATTACH_INVALIDATION_VERSION", float("inf"))
     with parts.replicate("parts") as replica:
-        replica.source = create_postgres_source(parts.url.replace("postgres@", f"{role}@"))
-        replica.reopen()
+        reopen_as_reader(parts, replica)
         for statement in ["UPDATE spare SET amount = 1", ATTACH_SPARE, "UPDATE parts SET amount = 2"]:
             parts.execute(statement)
             parts.assert_replicated(replica)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a new WAL sender has an empty cache")
+def test_attachment_keeps_the_decoding_process_of_a_role_without_create(parts, monkeypatch):
+    monkeypatch.setattr(schema_changes, "_ATTACH_INVALIDATION_VERSION", float("inf"))
+    with parts.replicate("parts") as replica:
+        reopen_as_reader(parts, replica)
+        replica.catch_up()
+        sender_pid = parts.fetch_value(SENDER_QUERY, [parts.object_name])
+        parts.execute(ATTACH_SPARE)
+        replica.catch_up()
+        assert parts.fetch_value(SENDER_QUERY, [parts.object_name]) == sender_pid

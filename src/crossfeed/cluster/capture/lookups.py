@@ -1,6 +1,7 @@
 """Answers to workers' lookups. They go through capture because it owns the shard's query budget."""
 
 import asyncio
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 from crossfeed.cluster.capture.session import CaptureSession
@@ -21,13 +22,16 @@ class LookupService:
         self.session: CaptureSession | None = None
         self._meter = meter
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "lookup")
+        # Lookups that wait for a locked table leave one thread to the other tables.
+        self._table_slots = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_THREAD_COUNT - 1))
 
     async def handle_message(
         self, connection: Connection, message: Message, payload: bytes
     ) -> Message | None:
         if not isinstance(message, LookUpRows):
             return None
-        return await asyncio.wrap_future(self._executor.submit(self.look_up_rows, message))
+        async with self._table_slots[message.table.name]:
+            return await asyncio.wrap_future(self._executor.submit(self.look_up_rows, message))
 
     def look_up_rows(self, request: LookUpRows) -> RowsFound:
         with self._meter.attribute_to("lookup") as counts:

@@ -55,6 +55,8 @@ class Lookups:
         self._max_page_row_count = max_page_row_count
         self._page_row_counts: dict[str, float] = {}
         self._connection_slots = threading.Semaphore(_MAX_CONNECTION_COUNT)
+        # Lookups that wait for a locked table leave one connection to the other tables.
+        self._table_slots = {name: threading.Semaphore(_MAX_CONNECTION_COUNT - 1) for name in schema.columns}
 
     def look_up_rows(self, table: TableSchema, keys: pa.Table, position: Position) -> pa.Table:
         keys, empty = select_comparable_keys(table, keys), table.arrow_schema.empty_table()
@@ -102,7 +104,7 @@ class Lookups:
             raise self._build_history_error(position)
         compensation, snapshot = Compensation(table, basis.net_changes), basis.snapshot
         try:
-            with self._connection_slots, self._pool.acquire() as connection:
+            with self._table_slots[table.name], self._connection_slots, self._pool.acquire() as connection:
                 if compensation.changes.truncate:
                     yield connection, None, compensation
                     return
