@@ -4,11 +4,7 @@ From the independent testers and the developers. Each is a suspicion from readin
 
 - **Views.** With 13 ranges on saturated cores, workers were reported silent and the lag reached 123 s. On two cores with 3,000 changes a second,
   13 workers had no such report and a lag below 1 s. A load beyond their capacity was not tried. Nor was a cut link during a split backfill step.
-- **PostgreSQL.** A cut of the active capture's link to its source cost 11.4 s, and once 12.4 s.
-  That fits a request's timeout of 10 s.
 - **MongoDB.** On 8.2, a shard that is both added and removed during one outage.
-- **More on PostgreSQL.** Names that are swapped during a repair's checksums or an attached partition's read. Stored `writer_xids` after a failover.
-  Reordering physical clones, or URLs that differ only by user. A mistyped reordering may abandon a good checkpoint, since it skips `check_new_log`.
 - **Cluster.** Exporters and restarts from a checkpoint read skipped manifests one by one. A new coordinator prefetches 64 of 500 segment headers. A new view's
   scan may delay other views' repair of that table.
   A worker may be demoted when all are slow. Cuts among more than three workers.
