@@ -8,8 +8,10 @@ from tests.serving.shards import ShardedGateway
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="DuckDB does not count one value")
-def test_value_beyond_the_memory_limit_is_refused(tmp_path):
-    sql = "SELECT strlen(repeat('x', n)) FROM (VALUES (600000000), (1)) sizes(n)"
+def test_concatenation_beyond_the_memory_limit_is_refused(tmp_path, monkeypatch):
+    # The watchdog can cancel the query only after the vector is built, and only if it polls in time.
+    monkeypatch.setattr("crossfeed.serving.watchdog.POLL_INTERVAL_SECONDS", 3600)
+    sql = "SELECT sum(strlen(repeat('x', 300000) || i)) FROM range(2000) t(i)"
     with (
         Gateway(tmp_path, memory_limit="512MB", dialect="duckdb") as gateway,
         gateway.connect() as connection,

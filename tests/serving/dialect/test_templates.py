@@ -17,6 +17,7 @@ from crossfeed.serving.sql.analysis.catalog import Catalog, Volatility
 from crossfeed.serving.sql.postgres.server import PostgresServer
 from crossfeed.serving.sql.templates.fallback_runner import register_fallback
 from crossfeed.serving.sql.templates.registry import TEMPLATES
+from crossfeed.serving.sql.templates.result_sizes import register_size_check
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call, SortItem
 from crossfeed.serving.sql.values.expression import Expression, get_cast_name
 from crossfeed.serving.sql.values.text_format import build_constant, format_text, parse_text
@@ -265,6 +266,7 @@ def checker(reference, tmp_path_factory):
     server = PostgresServer(tmp_path_factory.mktemp("fallback") / "postgres")
     with reference.connect() as postgres, open_database(Optimizer.SAFE, threads=1) as database:
         register_fallback(database, server)
+        register_size_check(database, 2**28)
         yield TemplateChecker(postgres, database)
     server.stop()
 

@@ -200,6 +200,11 @@ def is_arrow(node: Node) -> bool:
     return node.get("class") == "LAMBDA" and node["syntax_type"] != "LAMBDA_KEYWORD"
 
 
+def wrap_arrow(node: Node) -> Node:
+    """Return `node` as an argument of `invoke`, which would read `a -> b` as a lambda."""
+    return parse_expression("coalesce(NULL)") | {"children": [node]} if is_arrow(node) else node
+
+
 def reads_text(node: Node) -> bool:
     return get_function_name(node) in _NAMING_FUNCTIONS and not all(
         item["name"] for item in node["arguments"]

@@ -19,6 +19,7 @@ from crossfeed.serving.sql.commands import build_read_only_error
 from crossfeed.serving.sql.functions import VALUE_KEYWORDS
 from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.sql.nesting import Aliases, add_aliases, check_nesting, find_computed_path
+from crossfeed.serving.sql.size_guards import find_size_guard
 from crossfeed.serving.store.instance import STATUS_SCHEMA, SystemCatalog
 
 Node = dict[str, Any]
@@ -49,6 +50,7 @@ class QueryReferences:
     reads_status: bool = False
     reads_egress: bool = False
     has_computed_path: bool = False
+    needs_size_guard: bool = False
     is_deterministic: bool = True
     column_names: list[str | None] = field(default_factory=list)
 
@@ -103,6 +105,7 @@ class _Checker:
         self._is_client_text = is_client_text
         self._view_names = {fold_case(name): name for name in view_names}
         self._catalog = catalog
+        self._table_call: Node | None = None
         self.references = QueryReferences()
 
     def visit(self, node: Node, cte_names: frozenset[str], aliases: Aliases) -> None:
@@ -110,6 +113,7 @@ class _Checker:
         if self._is_client_text:
             check_nesting(node, aliases)
             self.references.has_computed_path |= bool(find_computed_path(node))
+            self.references.needs_size_guard |= node is not self._table_call and bool(find_size_guard(node))
         if "cte_map" in node:
             if node_type not in _READ_NODE_TYPES:
                 raise build_read_only_error(str(node_type).partition("_")[0])
@@ -120,6 +124,7 @@ class _Checker:
         elif node_type == "BASE_TABLE":
             self._check_table(node["qualified_name"]["path"], cte_names)
         elif node_type == "TABLE_FUNCTION":
+            self._table_call = node["function"]
             if fold_case(name := node["function"].get("function_name", "")) not in _TABLE_FUNCTIONS:
                 raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f"permission denied for function {name}")
         elif node_type == "SHOW_REF" and not node.get("query"):

@@ -10,6 +10,8 @@ from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from typing import NamedTuple
 
+import duckdb
+
 from crossfeed.model.schema import Column
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
@@ -128,10 +130,16 @@ class QueryCompiler:
             self._check_access(name)
         nulls = [duckdb_dialect.build_literal(None, pg_type) for pg_type in types]
         description_sql = duckdb_dialect.build_query_text(query.tokens, nulls) if nulls else None
-        if references.has_computed_path:
+        if references.has_computed_path or references.needs_size_guard:
             names_outputs = not references.column_names
-            sql = guard_paths(sql, names_outputs)
-            description_sql = description_sql and guard_paths(description_sql, names_outputs)
+            try:
+                sql, description_sql = (
+                    guard_paths(sql, names_outputs),
+                    description_sql and guard_paths(description_sql, names_outputs),
+                )
+            except duckdb.SerializationException:  # DuckDB formats no tree of more than 256 levels.
+                if references.has_computed_path:
+                    raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, "the query is nested too deeply") from None
         return DuckDbQuery(sql, references, description_sql=description_sql)
 
     def close(self) -> None:

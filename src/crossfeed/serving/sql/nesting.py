@@ -79,12 +79,12 @@ def _find_second_argument(call: Node) -> Node | None:
     arguments = call.get("arguments", ())
     if any(item["expression"]["type"] == "OPERATOR_UNPACK" for item in arguments):
         raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, f"UNPACK is not supported in {call['function_name']}")
-    if len(arguments) + _has_receiver(call) < 2:
+    if len(arguments) + has_receiver(call) < 2:
         return None
     return next((item["expression"] for item in arguments[::-1] if fold_case(item["name"]) != "json"), None)
 
 
-def _has_receiver(call: Node) -> bool:
+def has_receiver(call: Node) -> bool:
     """Return whether the qualifiers of `call` are its first argument, as in `table.column.json_type()`."""
     qualifiers = list(map(fold_case, call["qualified_name"]["path"][:-1]))
     return qualifiers not in ([], ["main"], ["system"], ["system", "main"])

@@ -11,6 +11,7 @@ from crossfeed.serving.errors import SqlState, limit_nesting
 from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.normalization import fix_column_names, nest_repeated_modifiers
 from crossfeed.serving.sql.nesting import find_computed_path
+from crossfeed.serving.sql.size_guards import find_size_guard, guard_size
 from crossfeed.serving.sql.templates.table import build_error
 
 _GUARD = f"""invoke(lambda path: CASE
@@ -20,7 +21,10 @@ _GUARD = f"""invoke(lambda path: CASE
 
 
 def guard_paths(sql: str, names_outputs: bool) -> str:
-    """Return the valid query `sql` with its guards. `names_outputs` keeps its result's column names."""
+    """Return the valid query `sql` with these guards and those of `size_guards`.
+
+    `names_outputs` keeps its result's column names.
+    """
     with limit_nesting():
         root = syntax.parse_query(sql)
         nodes = list(syntax.walk_tree(root))
@@ -28,11 +32,13 @@ def guard_paths(sql: str, names_outputs: bool) -> str:
         fix_column_names(queries, None if names_outputs else root)
         for output in _list_unnamed_outputs(nodes, None if names_outputs else root):
             output["alias"] = syntax.format_expression(output)
+        table_calls = {id(node["function"]) for node in nodes if node.get("type") == "TABLE_FUNCTION"}
+        for node in reversed(nodes):
+            if id(node) not in table_calls:
+                guard_size(node)
         for path in filter(None, map(find_computed_path, reversed(nodes))):
-            guard, argument = syntax.parse_expression(_GUARD), dict(path)
-            if syntax.is_arrow(path):  # As a direct argument of `invoke`, it would be read as a lambda.
-                argument = syntax.parse_expression("coalesce(NULL)") | {"children": [argument]}
-            guard["arguments"][-1]["expression"] = argument
+            guard = syntax.parse_expression(_GUARD)
+            guard["arguments"][-1]["expression"] = syntax.wrap_arrow(dict(path))
             syntax.replace_expression(path, guard)
         for query in queries:
             nest_repeated_modifiers(query)
@@ -46,5 +52,6 @@ def _list_unnamed_outputs(nodes: Sequence[syntax.Node], root: syntax.Node | None
         outputs = aggregates if len(aggregates) > 1 else node.get("select_list", ())
         for output in outputs if node is not root else ():
             parts = [] if output["alias"] else list(syntax.walk_tree(output))
-            if any(map(find_computed_path, parts)) and all(part.get("class") != "STAR" for part in parts):
+            has_guard = any(find_computed_path(part) or find_size_guard(part) for part in parts)
+            if has_guard and all(part.get("class") != "STAR" for part in parts):
                 yield output

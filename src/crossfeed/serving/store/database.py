@@ -22,6 +22,7 @@ from crossfeed.serving.scan.plan import ScanContext
 from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.sql.postgres.server import PostgresServer
 from crossfeed.serving.sql.templates.fallback_runner import register_fallback
+from crossfeed.serving.sql.templates.result_sizes import register_size_check
 from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.instance import (
     QUERY_NICENESS,
@@ -35,6 +36,7 @@ from crossfeed.serving.store.instance import (
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.view_state import ViewState, ViewStates
 
+_MIN_CALL_BYTES = 256 * 2**20
 _UNPLANNED_READ_ERROR = "error('this use of a view is not supported')"
 
 
@@ -67,6 +69,10 @@ class QueryDatabase:
         self.query_queue = AdmissionQueue(limits.slot_count)
         self.buffer_pool = BufferPool(cache_directory / "segments", limits.row_bytes)
         self._expression_database = open_expression_database(limits)
+        for instance in (self._instance, self._expression_database):
+            register_size_check(
+                instance, max(limits.unspillable_bytes // limits.thread_count, _MIN_CALL_BYTES)
+            )
         self.scan_context = ScanContext(
             self._expression_database.cursor,
             limits.thread_count,

@@ -56,6 +56,7 @@ class QueryLimits:
         memory_bytes: The memory beyond which one query's sorts and hash tables spill to disk.
         unspillable_bytes: The total for state that cannot spill, such as that of `list` and `median`.
         row_bytes: The memory for the views' rows.
+        total_bytes: `memory_limit`.
     """
 
     slot_count: int
@@ -63,6 +64,7 @@ class QueryLimits:
     unspillable_bytes: int
     row_bytes: int
     thread_count: int
+    total_bytes: int
 
 
 def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDBPyConnection:
@@ -136,7 +138,7 @@ def get_query_limits(instance: duckdb.DuckDBPyConnection, config: GatewayConfig)
     slot_count = config.max_concurrent_queries or max(2, thread_count // 2)
     row_bytes = memory_bytes // 2 if config.max_resident_bytes is None else config.max_resident_bytes
     return QueryLimits(
-        slot_count, memory_bytes // 4 // slot_count, memory_bytes // 4, row_bytes, thread_count
+        slot_count, memory_bytes // 4 // slot_count, memory_bytes // 4, row_bytes, thread_count, memory_bytes
     )
 
 

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.sql.templates.fallback import build_fallback_call
 from crossfeed.serving.sql.templates.regular_expressions import Regex, translate_regex
+from crossfeed.serving.sql.templates.result_sizes import build_checked_pattern
 from crossfeed.serving.sql.templates.strings import build_lower_case
 from crossfeed.serving.sql.templates.table import (
     TemplateTable,
@@ -99,8 +100,10 @@ def _translate_replacement(call: Call, text: Expression, *constants: Expression)
     escapes = {"\\", *map(str, range(1, regex.group_count + 1))}
     if not escapes.issuperset(re.findall(r"(?s)\\(.?)", replacement)):
         return None
-    arguments = ", ".join(map(quote_literal, (regex.pattern, replacement, "g" if "g" in flags else "")))
-    return _guard_letter_class(call, regex, f"regexp_replace({text.sql}, {arguments})")
+    texts = [regex.pattern, replacement, "g" if "g" in flags else ""]
+    sql = build_checked_pattern("regexp_replace", [None, *texts]) or "regexp_replace({0}, {1}, {2}, {3})"
+    sql = sql.format("{0}", *(escape_braces(quote_literal(item)) for item in texts))
+    return _guard_letter_class(call, regex, format_sql(sql, text.sql))
 
 
 def _guard_letter_class(call: Call, regex: Regex, sql: str) -> str:

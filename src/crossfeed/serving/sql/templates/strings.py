@@ -4,6 +4,7 @@ import re
 
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.errors import SqlState
+from crossfeed.serving.sql.templates.result_sizes import build_checked_pattern
 from crossfeed.serving.sql.templates.table import TemplateTable, build_error, format_sql, get_constant
 from crossfeed.serving.sql.values.calls import Call
 from crossfeed.serving.sql.values.expression import Expression
@@ -48,7 +49,6 @@ TEMPLATES.add_patterns(
         "right(text,int4)": "if({1} = -2147483648, {0}, right({0}, {1}))",
         "strpos(text,text) position(text,text)": "CAST(strpos({0}, {1}) AS INTEGER)",
         "starts_with(text,text)": "prefix({0}, {1})",
-        "replace(text,text,text)": "replace({0}, {1}, {2})",
         "translate(text,text,text)": "translate({0}, {1}, {2})",
         "ascii(text)": "ascii({0})",
         "md5(text) md5(bytea)": "md5({0})",
@@ -80,6 +80,12 @@ def _translate_substring(_: Call, text: Expression, *bounds: Expression) -> str:
         "WHEN {1} < 1 AND {2} >= 0 THEN left({0}, greatest({1} + {2}, 1) - 1) ELSE substr({0}, {1}, {2}) END",
         *arguments,
     )
+
+
+@TEMPLATES.register("replace(text,text,text)")
+def _translate_replace(_: Call, *values: Expression) -> str:
+    pattern = build_checked_pattern("replace", [value.constant for value in values])
+    return format_sql(pattern or "replace({0}, {1}, {2})", *(value.sql for value in values))
 
 
 @TEMPLATES.register("split_part(text,text,int4)")
