@@ -10,6 +10,8 @@ is right before any coordinator reports.
 
 **Limits:** A first version that is *behind* its log, because an error had already stopped the view under the old release, keeps the 0 until the view advances.
 No stored time bounds its age. The next segment's time was rejected: it is later than that segment's commits, and would understate the lag.
+Its lag is therefore shown as unknown. In SQL and in metrics that is infinity, because `max(lag_seconds)` and an alert on `> 60` would skip a NULL or a missing sample.
+Tests: `test_version_without_a_time_has_an_unknown_lag`, `test_version_without_a_time_has_no_bound_on_its_lag`.
 
 **Cost:** One more prefix read for each snapshot while such a record exists.
 

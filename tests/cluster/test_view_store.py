@@ -129,12 +129,7 @@ def test_first_version_of_format_2_gets_the_time_of_its_position(tmp_path):
 
 
 def test_first_version_behind_its_log_does_not_get_the_time_of_a_later_position(tmp_path):
-    assert read_time_of_first_version(tmp_path, 6) < 100.0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no stored time bounds the version's age")
-def test_first_version_behind_its_log_has_a_time(tmp_path):
-    assert read_time_of_first_version(tmp_path, 6) > 0
+    assert read_time_of_first_version(tmp_path, 6) == 0.0  # Readers are told that its lag is unknown.
 
 
 def test_history_after_a_restore_does_not_continue_a_lost_version(tmp_path):

@@ -4,8 +4,10 @@ from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 from crossfeed.model.status import ShardStatus, ViewStatus
 from crossfeed.monitoring.metrics import format_metrics
+from crossfeed.monitoring.monitor import HistoryPoint
 from crossfeed.monitoring.report import BuildStatus, PipelineStatus, ShardPosition
 from crossfeed.monitoring.served_versions import ServedVersions
+from crossfeed.monitoring.tables import build_tables
 from crossfeed.serving.store.build_reports import build_served_report
 from crossfeed.serving.store.view_state import ViewState
 
@@ -64,3 +66,14 @@ def test_new_coordinator_continues_the_last_served_version():
         assert not list(versions.describe_views([], [], now))
         [view] = views = tuple(versions.describe_views([COMMITTED], [], now))
         assert (view.last_served_version, view.positions[0].lag_seconds) == (3, now - 90)
+
+
+def test_version_without_a_time_has_an_unknown_lag():
+    views = tuple(ServedVersions().describe_views([COMMITTED], [build_gateway(3, 0.0)], 100))
+    (successor := ServedVersions()).continue_status(PipelineStatus("id", 100, True, views))
+    for items in (views, tuple(successor.describe_views([COMMITTED], [build_gateway(None)], 110))):
+        status = PipelineStatus("id", 110, True, items)
+        assert "the lag of view 'ids' behind source 'erp' is unknown" in status.list_problems()
+        assert b'crossfeed_view_lag_seconds{shard="0",source="erp",view="ids"} +Inf' in format_metrics(status)
+        assert any("unknown" in row for table in build_tables(status) for row in table.rows)
+        assert HistoryPoint.from_status(status).lag_seconds == {}

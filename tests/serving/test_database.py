@@ -42,6 +42,17 @@ def test_positions_have_the_contract_columns_and_a_live_lag(gateway):
         assert 1e9 < lag_seconds < later_lag_seconds
 
 
+def test_version_without_a_time_has_no_bound_on_its_lag(gateway):
+    gateway.database.set_status(build_status(complete_at=0.0, status="stale", message="a cast has failed"))
+    sql = "SELECT s.lag_seconds, v.lag_seconds, complete_at FROM crossfeed.shards s, crossfeed.views v"
+    with gateway.connect() as connection:
+        warnings = []
+        connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+        assert connection.execute(sql).fetchall() == [(float("inf"), float("inf"), None)]
+        fetch_count(connection)
+    assert "is behind by an unknown time" in warnings[0]
+
+
 def test_backfilling_view_fails_with_its_progress_and_has_no_positions(gateway):
     gateway.database.set_status(build_status("new", None, "3 of 8 chunks"))
     with gateway.connect() as connection:

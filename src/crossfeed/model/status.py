@@ -1,5 +1,6 @@
 """What readers are told about a view."""
 
+import math
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -19,7 +20,7 @@ class ShardStatus(msgspec.Struct, frozen=True):
 
     Attributes:
         complete_at: A time on the coordinator's clock such that `position` includes every earlier commit.
-            `lag_seconds` is the time since then.
+            It is 0 if no such time is known. `lag_seconds` is the time since then.
         message: The cause, if `status` is `stale`.
         offset: The `Position.offset` of `position`.
     """
@@ -32,6 +33,11 @@ class ShardStatus(msgspec.Struct, frozen=True):
     status: Freshness
     message: str = ""
     offset: int = 0
+
+
+def compute_lag(complete_at: float, now: float) -> float:
+    """Return an upper bound of a shard's lag in seconds, which is infinite if `complete_at` is unknown."""
+    return round(max(now - complete_at, 0.0), 3) if complete_at > 0 else math.inf
 
 
 EgressCause = Literal["log", "backfill", "lookup", "repair"]

@@ -46,7 +46,7 @@ class HistoryPoint:
     @staticmethod
     def from_status(status: PipelineStatus) -> "HistoryPoint":
         point = HistoryPoint(status.time, {}, defaultdict(float), defaultdict(float))
-        for item in (item for view in status.views for item in view.positions):
+        for item in (item for view in status.views for item in view.positions if item.has_known_lag):
             point.lag_seconds[item.source] = max(point.lag_seconds.get(item.source, 0.0), item.lag_seconds)
         for capture in status.sources:
             point.changes_per_second[capture.source] += capture.changes_per_second

@@ -1,5 +1,6 @@
 """The status of a pipeline at one moment. `crossfeed status --json` prints these structs."""
 
+import math
 import zlib
 from collections.abc import Collection
 from typing import Literal
@@ -17,7 +18,10 @@ ViewState = Literal["backfilling", "loading", "fresh", "lagging", "stale"]
 
 
 class ShardPosition(msgspec.Struct, frozen=True):
-    """The position in one source shard at which readers get a view."""
+    """The position in one source shard at which readers get a view.
+
+    An unknown lag is infinite, and null in JSON.
+    """
 
     source: str
     shard: int
@@ -26,6 +30,10 @@ class ShardPosition(msgspec.Struct, frozen=True):
     lag_seconds: float
     status: Freshness
     committed_lag_seconds: float = 0.0
+
+    @property
+    def has_known_lag(self) -> bool:
+        return math.isfinite(self.lag_seconds)
 
 
 class BackfillProgress(msgspec.Struct, frozen=True):
@@ -156,6 +164,8 @@ class PipelineStatus(msgspec.Struct, frozen=True):
                 problems.append(f"{subject} view {view.name!r} yet: {view.load_message or 'starting'}")
             problems += [
                 f"view {view.name!r} is {item.lag_seconds:.0f} s behind source {item.source!r}"
+                if item.has_known_lag
+                else f"the lag of view {view.name!r} behind source {item.source!r} is unknown"
                 for item in view.positions
                 if item.lag_seconds > MAX_LAG_SECONDS and not view.error
             ]

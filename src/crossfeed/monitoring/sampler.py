@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.messages import CaptureCounters, CaptureReport
 from crossfeed.config.pipeline import Config
+from crossfeed.model.status import compute_lag
 from crossfeed.monitoring.report import (
     BackfillProgress,
     BuildStatus,
@@ -57,7 +58,7 @@ def describe_build(
         return BuildStatus(record.name, record.build, None, "backfilling", error, backfill, ())
     positions = []
     for cursor in record.cursors:
-        lag = round(max(now - cursor.complete_at, 0.0), 3)
+        lag = compute_lag(cursor.complete_at, now)
         positions.append(
             ShardPosition(
                 *cursor.shard_id,

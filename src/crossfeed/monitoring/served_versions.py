@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterable, Iterator
 
 from msgspec.structs import replace
 
-from crossfeed.model.status import ShardStatus, ViewStatus
+from crossfeed.model.status import ShardStatus, ViewStatus, compute_lag
 from crossfeed.monitoring.report import BuildStatus, PipelineStatus, ShardPosition, ViewState, classify_lag
 
 NO_GATEWAY_ERROR = "no gateway is connected to the coordinator, so readers get no new version"
@@ -76,6 +76,6 @@ def _list_positions(
     oldest = {(shard.source, shard.shard): shard for shard in newest_first}
     for item in committed.positions:
         if shard := oldest.get((item.source, item.shard)):
-            lag = round(max(now - shard.complete_at, 0.0), 3)
+            lag = compute_lag(shard.complete_at, now)
             item = replace(item, generation=shard.generation, position=shard.position, lag_seconds=lag)
         yield replace(item, status=classify_lag(item.lag_seconds, is_stale))

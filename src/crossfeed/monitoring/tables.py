@@ -1,5 +1,6 @@
 """A status as tables of plain text, which the terminal and the page both show."""
 
+import math
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -35,6 +36,8 @@ class TextTable:
 
 
 def format_duration(seconds: float) -> str:
+    if math.isinf(seconds):
+        return "unknown"
     if seconds < 120:
         return f"{seconds:.1f} s" if seconds < 10 else f"{seconds:.0f} s"
     minutes = round(seconds / 60)

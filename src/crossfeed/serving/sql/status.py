@@ -1,6 +1,7 @@
 """What a session is told about views: the data behind catalog.sql's tables, warnings and `wait_for`."""
 
 import dataclasses
+import math
 import re
 from collections.abc import Iterator
 
@@ -8,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from crossfeed.model.row_errors import ViewErrors
-from crossfeed.model.status import LAGGING_THRESHOLD, LOADING_MESSAGE, ViewStatus
+from crossfeed.model.status import LAGGING_THRESHOLD, LOADING_MESSAGE, ViewStatus, compute_lag
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.store.view_state import ViewState, ViewStates
 from crossfeed.serving.wire.startup import Login
@@ -61,9 +62,11 @@ def build_staleness_warnings(status: ViewStatus, now: float) -> Iterator[str]:
     """Yield a warning per stale source, about its oldest shard."""
     newest_first = sorted(status.shards, key=lambda shard: -shard.complete_at)
     for shard in {shard.source: shard for shard in newest_first if shard.status == "stale"}.values():
+        lag = compute_lag(shard.complete_at, now)
+        delay = f"{lag:.0f} seconds behind" if math.isfinite(lag) else "behind by an unknown time"
         yield (
             f'view "{status.name}" is stale: source "{shard.source}" (shard {shard.shard}) is '
-            f"{max(now - shard.complete_at, 0):.0f} seconds behind: {shard.message or status.message}"
+            f"{delay}: {shard.message or status.message}"
         )
 
 

@@ -14,13 +14,16 @@ CREATE MACRO get_view_statuses() AS from_json(coalesce(getvariable('status'), '[
     }]
 }]');
 
+CREATE MACRO get_shard_lag(v, s) AS
+    if(s['complete_at'] > 0, greatest(v['now'] - s['complete_at'], 0), 'infinity'::DOUBLE);
+
 CREATE MACRO get_shard_status(v, s) AS
     if(s['status'] = 'fresh' AND s['complete_at'] < v['lagging_before'], 'lagging', s['status']);
 
 CREATE VIEW crossfeed.shards AS
 SELECT v.name AS view_name, v.version, s.source, s.shard, s.generation, s.position,
-    greatest(v.now - s.complete_at, 0) AS lag_seconds, postgres_catalog.get_shard_status(v, s) AS status,
-    to_timestamp(s.complete_at) AS complete_at, nullif(s.message, '') AS message
+    postgres_catalog.get_shard_lag(v, s) AS lag_seconds, postgres_catalog.get_shard_status(v, s) AS status,
+    to_timestamp(nullif(s.complete_at, 0)) AS complete_at, nullif(s.message, '') AS message
 FROM (SELECT v, unnest(v.shards) AS s FROM (SELECT unnest(postgres_catalog.get_view_statuses()) AS v))
 WHERE v.is_published;
 
@@ -30,7 +33,7 @@ CREATE VIEW crossfeed.views AS
 SELECT v.name AS view_name, if(v.is_published, v.version, NULL) AS version,
     CASE WHEN NOT v.is_published THEN 'backfilling' WHEN 'stale' IN statuses THEN 'stale'
         WHEN 'lagging' IN statuses THEN 'lagging' ELSE 'fresh' END AS status,
-    if(v.is_published, list_max([greatest(v.now - s.complete_at, 0) FOR s IN v.shards]), NULL) AS lag_seconds,
+    if(v.is_published, list_max([postgres_catalog.get_shard_lag(v, s) FOR s IN v.shards]), NULL) AS lag_seconds,
     coalesce(nullif(v.message, ''), [s.source || ': ' || s.message FOR s IN v.shards IF s.message <> ''][1])
         AS message
 FROM (SELECT v, [postgres_catalog.get_shard_status(v, s) FOR s IN v.shards] AS statuses
