@@ -22,4 +22,4 @@ moves only new connections. Probing in the log's thread was rejected: a host tha
 Cost: one short connection to each host every 5 s, and one query on a primary. A former primary that returns as writable now makes views
 `stale` at once, not at the next reconnection. Its timeline does not show which server the application uses.
 What remains: a capture that cannot reach the new primary. Nothing that it can observe differs from a standby's outage, which must not stop it.
-Tests: `test_running_session_notices_a_second_writable_host`, and the two that follow it.
+Tests: `test_running_session_notices_a_second_writable_host`, and the three that follow it, of which the last is an expected failure.

@@ -357,6 +357,18 @@ def test_standby_alias_and_unreachable_host_do_not_end_a_session(primary, standb
             primary.assert_replicated(replica)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an unreachable standby")
+def test_former_primary_is_not_followed_while_the_new_one_is_unreachable(primary, standby):
+    with Proxy(standby.connection.info.port) as proxy:
+        proxy.cut("reset")
+        standby.execute("SELECT pg_promote()")
+        standby.execute("INSERT INTO orders VALUES (101)")
+        hosts = f"{LOOPBACK_HOST}:{primary.server.port},{LOOPBACK_HOST}:{proxy.port}"
+        source = create_postgres_source(f"postgresql://postgres@{hosts}/postgres")
+        with primary.replicate("orders", source=source) as replica:
+            standby.assert_replicated(replica)
+
+
 def test_former_primary_that_is_listed_first_is_not_followed(primary, tmp_path, monkeypatch):
     monkeypatch.setattr(primary_monitor, "_PROBE_INTERVAL_SECONDS", 3600)
     with create_standby(primary, tmp_path / "standby") as server, Database(server.url) as promoted:
