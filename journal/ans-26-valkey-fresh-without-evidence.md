@@ -13,13 +13,17 @@ The developer found that only a session's start looked for the primary. A cut of
 Capture now asks again every 20 s, and meanwhile reports that the replica's lag is unknown. Cost: up to 2 s more reported lag at each attempt.
 Test: `test_lag_is_reported_as_unknown_until_the_primary_answers`.
 
-Open: the views are still `fresh` with a replica whose primary capture cannot reach, and whose stream flows but is late. The stream has no timestamps, so that
+The views were still `fresh` with a replica whose primary capture cannot reach, and whose stream flows but is late. The stream has no timestamps, so that
 replica looks like a current one: a stream that is always 60 s late has the same bytes at the same intervals as that of a primary whose writes came 60 s later.
 Counting PINGs would show only a growing delay, and the times in `PEXPIREAT` include an unknown TTL. Refusing such a replica would refuse a documented setup. Cost: one more connection, and 2 s at the start of a session if the primary does not answer.
 
 Tests: `test_head_is_confirmed_without_sentinels_only_while_every_replica_follows`, `test_head_of_a_late_replica_is_its_primarys`,
 `test_replica_with_a_silent_link_has_no_head`.
-Expected failure: `test_head_of_a_late_replica_is_not_reached_without_access_to_its_primary`.
+
+Since the delay cannot be measured, capture's record and each cursor now carry the reason. The view advances, but is `lagging` with an infinite lag, and `/health/fresh` fails.
+Freezing `complete_at` was rejected: `crossfeed.wait_for` would never return in a setup that the last release documents, and a first start has no earlier time to keep.
+That call, without a position, therefore still refers to the replica. Cost: a current replica is `lagging` too if its primary cannot be queried.
+Test: `test_view_is_not_fresh_while_its_replicas_lag_is_unknown`.
 
 Two costs that the tester of the connector fixes pointed out are kept. A dead replica that the Sentinels list counts as one that may have been
 promoted: ignoring those with `s_down` would trust a Sentinel on the old primary's side of a partition. And with a `repl-ping-replica-period`

@@ -18,10 +18,11 @@ Cost: if most of the listed Sentinels have been retired without `SENTINEL RESET`
 Without `+sentinel|sentinels`, a stale Sentinel looked like a recreated one, and capture went back to the old primary. A lower epoch now needs a Sentinel that lists
 its peers or has none, and the error names the grant. Cost: after Sentinels are recreated for another primary, such a user needs the grant.
 
-Open: without that grant, capture stays on a replaced primary if it has never reached a current Sentinel. No row reverts, but the lag is understated. `SENTINEL MASTER` has no
+Without that grant, capture stays on a replaced primary if it has never reached a current Sentinel. No row reverts, but the lag was understated. `SENTINEL MASTER` has no
 state of the peers, and the primary sees only a missing replica, so the replies equal those after a replica's crash. Distrusting them would stop the setup that the last
-release documents whenever a replica is down, which includes every failover.
+release documents whenever a replica is down, which includes every failover. So capture goes on, and [reports its lag as unknown](ans-26-valkey-fresh-without-evidence.md)
+while a replica is missing and under half of the Sentinels answer. `num-other-sentinels` gives their number.
 
 Tests: `test_lower_epoch_of_an_isolated_sentinel_is_refused_while_the_primary_is_unreachable` and
 `test_isolated_sentinel_does_not_confirm_a_primary_that_has_lost_a_replica`.
-Expected failure: `test_isolated_sentinel_does_not_confirm_a_primary_without_permission_to_list_its_peers`.
+Without the grant: `test_lag_is_unknown_after_a_replicas_loss_without_permission_to_list_the_sentinels_peers`.

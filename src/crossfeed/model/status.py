@@ -21,8 +21,9 @@ class ShardStatus(msgspec.Struct, frozen=True):
     Attributes:
         complete_at: A time on the coordinator's clock such that `position` includes every earlier commit.
             It is 0 if no such time is known. `lag_seconds` is the time since then.
-        message: The cause, if `status` is `stale`.
+        message: The cause, if `status` is `stale` or `is_lag_known` is false.
         offset: The `Position.offset` of `position`.
+        is_lag_known: False if `complete_at` holds only for a server that may itself be late.
     """
 
     source: str
@@ -33,11 +34,12 @@ class ShardStatus(msgspec.Struct, frozen=True):
     status: Freshness
     message: str = ""
     offset: int = 0
+    is_lag_known: bool = True
 
 
-def compute_lag(complete_at: float, now: float) -> float:
+def compute_lag(complete_at: float, now: float, is_lag_known: bool) -> float:
     """Return an upper bound of a shard's lag in seconds, which is infinite if `complete_at` is unknown."""
-    return round(max(now - complete_at, 0.0), 3) if complete_at > 0 else math.inf
+    return round(max(now - complete_at, 0.0), 3) if is_lag_known and complete_at > 0 else math.inf
 
 
 EgressCause = Literal["log", "backfill", "lookup", "repair"]

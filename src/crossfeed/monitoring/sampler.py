@@ -58,7 +58,7 @@ def describe_build(
         return BuildStatus(record.name, record.build, None, "backfilling", error, backfill, ())
     positions = []
     for cursor in record.cursors:
-        lag = compute_lag(cursor.complete_at, now)
+        lag = compute_lag(cursor.complete_at, now, not cursor.unknown_lag_cause)
         positions.append(
             ShardPosition(
                 *cursor.shard_id,

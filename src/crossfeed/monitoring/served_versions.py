@@ -76,6 +76,6 @@ def _list_positions(
     oldest = {(shard.source, shard.shard): shard for shard in newest_first}
     for item in committed.positions:
         if shard := oldest.get((item.source, item.shard)):
-            lag = compute_lag(shard.complete_at, now)
+            lag = compute_lag(shard.complete_at, now, shard.is_lag_known)
             item = replace(item, generation=shard.generation, position=shard.position, lag_seconds=lag)
         yield replace(item, status=classify_lag(item.lag_seconds, is_stale))

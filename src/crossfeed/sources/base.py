@@ -214,6 +214,10 @@ class SourceSession(ABC):
         second to measure lag, so this is also the place for a heartbeat.
         """
 
+    def describe_unknown_lag(self) -> str:
+        """Return why `fetch_head` may now omit the commits of another server, or else empty text."""
+        return ""
+
     @abstractmethod
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
         """Return descriptors of chunks that cover `table`, including keys inserted later.

@@ -202,6 +202,7 @@ class Cursor(msgspec.Struct, frozen=True):
         sequence: The first segment that the view does not include.
         text: The position as `crossfeed.positions` shows it.
         complete_at: A Unix time such that `position` includes every commit made before it.
+        unknown_lag_cause: If not empty, why `complete_at` holds only for the server that capture follows.
     """
 
     shard_id: ShardId
@@ -209,6 +210,7 @@ class Cursor(msgspec.Struct, frozen=True):
     position: Position
     text: str
     complete_at: float
+    unknown_lag_cause: str = ""
 
 
 class Seed(msgspec.Struct, frozen=True):
@@ -416,6 +418,7 @@ class CaptureRecord(msgspec.Struct, frozen=True):
         database_id: The `SourceIdentity.database_id` of the last session that opened.
         url_digest: Of that session's URL, without its credentials.
         url_digests: Short ones of the URLs of all shards, in the last session that reached a checkpoint.
+        unknown_lag_cause: See `Cursor`.
     """
 
     writer: int
@@ -434,6 +437,7 @@ class CaptureRecord(msgspec.Struct, frozen=True):
     database_id: str = ""
     url_digest: str = ""
     url_digests: tuple[int, ...] = ()
+    unknown_lag_cause: str = ""
 
     def find_backfill(self, build: int, table_name: str, repair_number: int = 0) -> Backfill | None:
         return next((item for item in self.backfills if item.matches(build, table_name, repair_number)), None)

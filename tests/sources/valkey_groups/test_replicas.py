@@ -1,5 +1,6 @@
 """A primary with one replica, and no Sentinel."""
 
+import math
 from contextlib import ExitStack, suppress
 
 import pytest
@@ -9,6 +10,8 @@ from crossfeed.model.errors import TransientError
 from crossfeed.sources.valkey.replication_info import WriteQuorum
 from crossfeed.sources.valkey.topology import connect_to_primaries
 from crossfeed.testbed.proxy import Proxy
+from tests.rebuild.support import ObservedPipeline
+from tests.rebuild.test_database_identity import write_config
 from tests.sources.valkey.support import (
     build_replica,
     build_server,
@@ -161,14 +164,15 @@ def test_lag_is_reported_as_unknown_until_the_primary_answers(servers, monkeypat
         assert "lag is unknown" in unknown_message and waits.describe_overdue() is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stream has no timestamps")
-def test_head_of_a_late_replica_is_not_reached_without_access_to_its_primary(servers):
-    primary, standby, proxy = servers
+def test_view_is_not_fresh_while_its_replicas_lag_is_unknown(servers, tmp_path):
+    primary, standby, _ = servers
     client = connect(primary)
     run_commands(client, "ACL SETUSER default -info")
-    with start_replica(standby.url) as replica:
-        proxy.set_delay(600, log_only=True)
-        run_commands(client, "HSET tier:2 points 2")
-        with suppress(TransientError):
-            replica.catch_up()
-            assert (2,) in replica.rows["tiers"]
+    tables = 'tables.items = { key_pattern = "tier:{id}", columns = { id = "BIGINT" } }'
+    with ObservedPipeline(write_config(tmp_path, "valkey", [standby.url], tables), 1) as pipeline:
+        pipeline.wait_for_status("items", "lagging", "lag is unknown")
+        for table_name in ("views", "positions"):
+            assert pipeline.query(f"SELECT lag_seconds FROM crossfeed.{table_name}") == [(math.inf,)]
+        run_commands(client, "ACL SETUSER default +info")
+        run_commands(connect(standby), "CLIENT KILL TYPE replica")  # A new session asks the primary at once.
+        pipeline.wait_for_status("items", "fresh")

@@ -6,8 +6,6 @@ import valkey
 
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, TransientError
-from crossfeed.sources.valkey.topology import find_sentinel_primary
-from crossfeed.sources.valkey.urls import parse_url
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers.ports import PortReservation
 from crossfeed.testbed.servers.valkey_groups import SentinelServer
@@ -238,13 +236,19 @@ def test_lower_epoch_of_an_isolated_sentinel_is_refused_while_the_primary_is_unr
             replica.reopen()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SENTINEL MASTER does not show silent peers")
-def test_isolated_sentinel_does_not_confirm_a_primary_without_permission_to_list_its_peers(service):
-    _, _, sentinel, url = service
+def test_lag_is_unknown_after_a_replicas_loss_without_permission_to_list_the_sentinels_peers(service):
+    def probe_head():
+        replica.session.fetch_head()
+        return replica.session.describe_unknown_lag()
+
+    _, standby, sentinel, url = service
+    wait_until(lambda: connect(sentinel).info("sentinel")["master0"]["slaves"] == 1)
     add_unreachable_peers(sentinel)
     run_commands(connect(sentinel), "ACL SETUSER default -sentinel|sentinels")
-    context = build_source(url).context
-    assert not find_sentinel_primary(context, parse_url(url, context.label)).is_confirmed
+    with start_replica(url) as replica:
+        replica.read_until(lambda: not probe_head())
+        standby.kill()
+        replica.read_until(lambda: "+sentinel|sentinels" in probe_head())
 
 
 def test_isolated_sentinel_does_not_confirm_a_primary_that_has_lost_a_replica(service):

@@ -121,7 +121,7 @@ class CaptureSession:
         self._pending_gaps: dict[str, str] = {}
         self._is_closed = threading.Event()
         self.background_error: Exception | None = None
-        self._head_probes: deque[tuple[float, LogOffset]] = deque(maxlen=10_000)
+        self._head_probes: deque[tuple[float, LogOffset, str]] = deque(maxlen=10_000)
         self._stored_objects: deque[StoredObject] = deque()
         self._written_prefixes: set[str] = set()
 
@@ -218,8 +218,10 @@ class CaptureSession:
         """Apply all that follows from the new checkpoint in `record`."""
         assert record.checkpoint is not None
         offset = record.checkpoint.position.log_offset
+        cause = record.unknown_lag_cause
         while self._head_probes and self._head_probes[0][1] <= offset:
-            self._complete_at = self._head_probes.popleft()[0]
+            self._complete_at, _, cause = self._head_probes.popleft()
+        record = replace(record, unknown_lag_cause=self.source_session.describe_unknown_lag() or cause)
         if not self._has_checkpoint:
             self.requests = [item for item in self.requests if item.table.name not in record.table_errors]
             record = add_backfills(record, self._shard_id, self.requests)
@@ -293,7 +295,7 @@ class CaptureSession:
     def _probe_head(self) -> None:
         while not self._is_closed.is_set():
             started_at, probed_at, head = time.monotonic(), self._get_time(), self.source_session.fetch_head()
-            self._head_probes.append((probed_at, head))
+            self._head_probes.append((probed_at, head, self.source_session.describe_unknown_lag()))
             self.last_probe = (started_at, head)
             self._is_closed.wait(_HEAD_PROBE_INTERVAL)
 

@@ -425,7 +425,8 @@ class Scheduler:
         # A donor's position can be older than the capture of the build's other tables.
         names = {mirror.table.name for mirror in self._definition.get_captured_mirrors(shard_id)}
         text = position.format_for_tables(names & position.table_texts.keys())
-        return Cursor(shard_id, sequence, position, text, complete_at)
+        cause = self.captures[shard_id].unknown_lag_cause
+        return Cursor(shard_id, sequence, position, text, complete_at, cause)
 
 
 def _advance_time(previous: float, reported: float) -> float:

@@ -297,4 +297,4 @@ class ViewStore:
 
 
 def _list_positions(cursors: Sequence[Cursor]) -> list[Cursor]:
-    return [replace(cursor, complete_at=0.0) for cursor in cursors]
+    return [replace(cursor, complete_at=0.0, unknown_lag_cause="") for cursor in cursors]

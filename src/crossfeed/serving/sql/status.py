@@ -62,7 +62,7 @@ def build_staleness_warnings(status: ViewStatus, now: float) -> Iterator[str]:
     """Yield a warning per stale source, about its oldest shard."""
     newest_first = sorted(status.shards, key=lambda shard: -shard.complete_at)
     for shard in {shard.source: shard for shard in newest_first if shard.status == "stale"}.values():
-        lag = compute_lag(shard.complete_at, now)
+        lag = compute_lag(shard.complete_at, now, shard.is_lag_known)
         delay = f"{lag:.0f} seconds behind" if math.isfinite(lag) else "behind by an unknown time"
         yield (
             f'view "{status.name}" is stale: source "{shard.source}" (shard {shard.shard}) is '

@@ -76,9 +76,10 @@ class BuildReports:
                 cursor.position.generation,
                 cursor.text,
                 cursor.complete_at,
-                "stale" if cause else "fresh",
-                cause,
+                "stale" if cause else "lagging" if cursor.unknown_lag_cause else "fresh",
+                cause or cursor.unknown_lag_cause,
                 cursor.position.offset,
+                is_lag_known=not cursor.unknown_lag_cause,
             )
             for cursor in record.cursors
         )

@@ -10,12 +10,12 @@ CREATE MACRO get_view_statuses() AS from_json(coalesce(getvariable('status'), '[
     "lagging_before": "DOUBLE",
     "shards": [{
         "source": "VARCHAR", "shard": "INTEGER", "generation": "BIGINT", "position": "VARCHAR",
-        "complete_at": "DOUBLE", "status": "VARCHAR", "message": "VARCHAR"
+        "complete_at": "DOUBLE", "status": "VARCHAR", "message": "VARCHAR", "is_lag_known": "BOOLEAN"
     }]
 }]');
 
 CREATE MACRO get_shard_lag(v, s) AS
-    if(s['complete_at'] > 0, greatest(v['now'] - s['complete_at'], 0), 'infinity'::DOUBLE);
+    if(s['is_lag_known'] AND s['complete_at'] > 0, greatest(v['now'] - s['complete_at'], 0), 'infinity'::DOUBLE);
 
 CREATE MACRO get_shard_status(v, s) AS
     if(s['status'] = 'fresh' AND s['complete_at'] < v['lagging_before'], 'lagging', s['status']);
@@ -23,7 +23,8 @@ CREATE MACRO get_shard_status(v, s) AS
 CREATE VIEW crossfeed.shards AS
 SELECT v.name AS view_name, v.version, s.source, s.shard, s.generation, s.position,
     postgres_catalog.get_shard_lag(v, s) AS lag_seconds, postgres_catalog.get_shard_status(v, s) AS status,
-    to_timestamp(nullif(s.complete_at, 0)) AS complete_at, nullif(s.message, '') AS message
+    if(s.is_lag_known, to_timestamp(nullif(s.complete_at, 0)), NULL) AS complete_at,
+    nullif(s.message, '') AS message
 FROM (SELECT v, unnest(v.shards) AS s FROM (SELECT unnest(postgres_catalog.get_view_statuses()) AS v))
 WHERE v.is_published;
 

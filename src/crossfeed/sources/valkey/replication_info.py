@@ -88,7 +88,8 @@ class Upstream:
         self._client = self._top = client
         self._resources = resources
         self._next_attempt_at = 0.0
-        self._connect_upstream(client.fetch_info("replication"))
+        top_info = self._connect_upstream(client.fetch_info("replication"))
+        self.has_reached_primary = top_info["role"] == "master"
 
     def _connect_upstream(self, info: Mapping[str, str]) -> Mapping[str, str]:
         """Go upstream from the server with `info`. Return the `info` of the furthest one that answers."""
@@ -121,7 +122,8 @@ class Upstream:
             raise TransientError(f"{label} has changed its replication ID, as in a failover.")
         top_info = self._connect_upstream(top_info)
         subject = "the replica's primary to answer, without which the replica's own lag is unknown"
-        self._context.waits.set_wait("upstream", None if top_info["role"] == "master" else subject)
+        self.has_reached_primary = top_info["role"] == "master"
+        self._context.waits.set_wait("upstream", None if self.has_reached_primary else subject)
         is_silent = not 0 <= int(top_info.get("master_last_io_seconds_ago", 0)) <= _MAX_SILENT_SECONDS
         if is_silent:
             raise TransientError(

@@ -73,6 +73,10 @@ class ServerGroup(ABC):
     def fetch_head(self) -> LogOffset:
         """Implements `SourceSession.fetch_head`."""
 
+    def describe_unknown_lag(self) -> str:
+        """Implements `SourceSession.describe_unknown_lag`."""
+        return ""
+
     @abstractmethod
     def merge_differences(self, table_name: str, differences: Mapping[TableCopy, Difference]) -> Difference:
         """Return a table's changes, given the uncommitted `differences` of all copies."""
@@ -114,6 +118,7 @@ class SingleServer(ServerGroup):
         self._upstream = Upstream(self._context, client, self._resources)
         self._is_primary_confirmed = bool(self._sentinel_primary and self._sentinel_primary.is_confirmed)
         self._replica_count = self._sentinel_primary.replica_count if self._sentinel_primary else 0
+        self._is_replica_missing = False
         self._sentinel_executor = ThreadPoolExecutor(1, "sentinel")
         self._sentinel_answer: Future[SentinelPrimary] | None = None
         self._resources.callback(self._sentinel_executor.shutdown, wait=False)
@@ -140,9 +145,20 @@ class SingleServer(ServerGroup):
         if self._url.sentinel_service:
             count = count_replicas(info, _MAX_REPLICA_LAG_SECONDS)
             self._replica_count = max(self._replica_count, count)
-            self._check_primary(checks_isolation=count < self._replica_count)
+            self._is_replica_missing = count < self._replica_count
+            self._check_primary(checks_isolation=self._is_replica_missing)
             self._check_replicas(count)
         return (self._generation, self._upstream.fetch_head_offset(info))
+
+    def describe_unknown_lag(self) -> str:
+        if not self._upstream.has_reached_primary:
+            return "the lag is unknown, because capture cannot query the replica's primary"
+        if self._is_replica_missing and self._sentinel_primary and self._sentinel_primary.has_hidden_majority:
+            return (
+                "the lag is unknown, because a replica is missing, and capture cannot rule out its promotion "
+                "without +sentinel|sentinels or the answers of half of the Sentinels"
+            )
+        return ""
 
     def merge_differences(self, table_name: str, differences: Mapping[TableCopy, Difference]) -> Difference:
         return differences[self.copies[table_name]]

@@ -111,6 +111,9 @@ class ValkeySession(SourceSession):
     def fetch_head(self) -> LogOffset:
         return self._servers.fetch_head()
 
+    def describe_unknown_lag(self) -> str:
+        return self._servers.describe_unknown_lag()
+
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
         with self._lock:
             values = self._servers.get_committed_values(table.name).values()

@@ -48,6 +48,7 @@ class SentinelPrimary(msgspec.Struct, frozen=True, order=True):
 
     Attributes:
         is_confirmed: False if a majority of the Sentinels may know a later epoch.
+        has_hidden_majority: Whether most Sentinels have not answered, and the others may not list them.
     """
 
     epoch: int
@@ -55,6 +56,7 @@ class SentinelPrimary(msgspec.Struct, frozen=True, order=True):
     service: str
     replica_count: int = 0
     is_confirmed: bool = True
+    has_hidden_majority: bool = False
 
 
 class ResumeToken(Record):

@@ -112,6 +112,7 @@ def find_sentinel_primary(
     requests += [("SENTINEL", "REPLICAS", service)] if counts_replicas else []
 
     may_be_isolated: dict[Address, bool] = {}
+    unlisted_peer_counts: list[int] = []
 
     def ask_sentinel(address: Address) -> SentinelPrimary | CrossfeedError:
         try:
@@ -127,6 +128,8 @@ def find_sentinel_primary(
             )
         fields = dict(zip(reply[::2], reply[1::2], strict=True))
         has_unlisted_peers = is_isolated is None and fields[b"num-other-sentinels"] != b"0"
+        if has_unlisted_peers:
+            unlisted_peer_counts.append(int(fields[b"num-other-sentinels"]))
         may_be_isolated[address] = is_isolated or has_unlisted_peers or not checks_isolation
         # Until a failover ends, its leader has the new epoch in `fields`, but the old primary's address.
         epoch, host, port = int(fields[b"config-epoch"]), fields[b"ip"], fields[b"port"]
@@ -155,7 +158,9 @@ def find_sentinel_primary(
                     f"have missed the failover to {known_primary.address} in epoch {known_primary.epoch}.",
                     "If the Sentinels were recreated, grant their user +sentinel|sentinels.",
                 )
-        return replace(primary, is_confirmed=is_confirmed)
+        is_minority = 2 * len(answers) < max(unlisted_peer_counts, default=0) + 1
+        has_hidden_majority = is_minority and all(may_be_isolated.values())
+        return replace(primary, is_confirmed=is_confirmed, has_hidden_majority=has_hidden_majority)
     raise next(result for result in results if isinstance(result, CrossfeedError))
 
 
