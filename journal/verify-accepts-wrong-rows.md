@@ -31,3 +31,13 @@ stream to those values up to a later checkpoint of capture, and compares them wi
 The developer also found that the wait for capture never ended if the replication ID changed during it. It now reads the heads again.
 
 **Tests:** `tests/sources/valkey/test_replay.py`, `test_replay_has_the_rows_of_every_primary_at_a_checkpoint`, `test_head_check_of_verify_passes_after_a_promotion`
+
+## A missing row of a key without a reference
+
+Workers cached the keys that had lost their last reference, and did not look them up again. Nothing stored that cache, so `verify` could not know that the mirror
+had to hold their rows. The cache is deleted: a mirror is now trusted for exactly the keys that `verify` compares. Storing it would add a relation to every version,
+and clearing it on request would make `verify` a writer.
+
+**Cost:** One more key in a batch's lookup whenever a key regains a reference. [The cache had shown no gain](access-paths.md).
+
+**Test:** `test_inserted_row_that_verify_does_not_compare_joins_its_keys_next_reference`

@@ -133,7 +133,6 @@ class PartialView:
             name: PartialAccess(
                 path == "lookup",
                 self.next_paths.get(name) != "mirror",
-                is_cached=self.random.random() < 0.9,
                 **(get_options(name) if get_options else {}),
             )
             for name, path in self.paths.items()
@@ -146,14 +145,7 @@ class PartialView:
         keys = set()
         for dataflow in self.cluster.dataflows:
             coverage = dataflow.operators[name].partial_resolver.coverage
-            cached = coverage._cache.read_rows(
-                coverage.key_schema.names, np.flatnonzero(coverage._cache.states)
-            )
-            keys |= {
-                tuple(key.values())
-                for t in (cached, coverage.list_keys(Slice(0, 1)))
-                for key in t.to_pylist()
-            }
+            keys |= {tuple(key.values()) for key in coverage.list_keys(Slice(0, 1)).to_pylist()}
         rows = self.read_passing_rows(name, shard)
         row_keys = rows.select(self.mirrors[name].semijoin.columns).to_pylist()
         return rows.filter(np.array([tuple(key.values()) in keys for key in row_keys], np.bool_))

@@ -156,7 +156,7 @@ def test_only_uncovered_keys_are_looked_up():
     assert change_left_rows({1: 1, 2: 1, 3: 0}) == [1, 2]
     assert change_left_rows({1: 2, 2: 2}) == []
     assert change_left_rows({1: 0, 2: 0}) == []
-    assert change_left_rows({1: 1, 2: 1, 3: 1}) == [3], "a released key stays covered, even with no rows"
+    assert change_left_rows({1: 1, 2: 1, 3: 1}) == [1, 2, 3], "only what verify compares is trusted"
     assert change_left_rows({}, evicted=Slice(0, 1)) == []
     assert 10 in cluster.read_view()["other"].to_pylist(), "a referenced row is not evicted"
     assert change_left_rows({1: 0}, Operation.DELETE, evicted=Slice(0, 1)) == []
@@ -174,7 +174,7 @@ def test_only_uncovered_keys_are_looked_up():
     for operation in (Operation.UPSERT, Operation.DELETE):
         run_uncommitted_step("db_a", Changes.from_rows(rows, operation))
     cluster.roll_back()
-    assert change_left_rows({7: 1}) == [7], "a rollback uncovers the keys that its steps have cached"
+    assert change_left_rows({7: 1}) == [7], "a rollback uncovers the keys that its steps have referenced"
 
     requests = []
     rows = pa.table({"id": [7], "n": [2]}, schema.arrow_schema)

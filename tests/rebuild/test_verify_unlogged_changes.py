@@ -41,7 +41,7 @@ redis.call('HSET', 'tier:1', 'tier', 'gold') redis.call('HSET', 'tier:2', 'point
 
 @pytest.fixture(scope="module")
 def examples(tmp_path_factory):
-    """The rows that `verify` reports, by view name."""
+    """The rows that `verify` reports, by view name, and the city of an order that follows it."""
 
     def increment_points():
         for index in range(3):
@@ -65,7 +65,10 @@ def examples(tmp_path_factory):
             execute_sql(postgres.url, UNLOGGED_SQL)
             client.eval(UNLOGGED_SCRIPT, 0)
             with run_repeatedly(increment_points, 0.005):
-                return {view_name: list_examples(view_name) for view_name in ("tiers", "cities")}
+                results = {view_name: list_examples(view_name) for view_name in ("tiers", "cities")}
+            execute_sql(postgres.url, "INSERT INTO orders VALUES (4, -3)")
+            rows = pipeline.wait_for(lambda: pipeline.query("SELECT city FROM cities WHERE id = 4"))
+            return results | {"later cities": rows}
 
 
 def test_wrong_field_is_found_although_the_log_repeats_it(examples):
@@ -73,12 +76,11 @@ def test_wrong_field_is_found_although_the_log_repeats_it(examples):
 
 
 def test_deleted_row_is_found_although_its_key_has_no_reference(examples):
-    assert set(examples["cities"]) - {"id = -3"} == {"id = 2"}
+    assert examples["cities"] == ["id = 2"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a worker knows which keys are cached")
-def test_inserted_row_is_found_for_a_cached_key_without_a_reference(examples):
-    assert "id = -3" in examples["cities"]
+def test_inserted_row_that_verify_does_not_compare_joins_its_keys_next_reference(examples):
+    assert examples["later cities"] == [("Faro",)]
 
 
 def test_wrong_counter_is_found_while_it_is_incremented(examples):

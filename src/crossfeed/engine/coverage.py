@@ -1,23 +1,20 @@
 """Which join keys a partial mirror must cover, as one range of its semijoin's relation sees it.
 
 A key is *covered* if the mirror has all rows with that key. A key that a row of the relation references is
-covered after every step, so it needs no record. A key that has lost its last reference stays covered until
-one of its rows is evicted. The cache lists such keys, and is only a hint: forgetting one costs a lookup.
+covered after every step, so it needs no record. A key that has lost its last reference is looked up again
+at its next one. `crossfeed verify` relies on that, and does not report the missing rows of such a key.
 """
 
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, Mask, find_distinct_rows, get_arrays
-from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
+from crossfeed.columnar.arrays import Indexes, Mask, get_arrays
 from crossfeed.engine.error_causes import find_error_cells
 from crossfeed.engine.expressions import ExpressionEvaluator, PredicateFilter
 from crossfeed.engine.layout import RelationLayout
 from crossfeed.engine.relation import AFTER_STEP, BEFORE_STEP, UNCHANGED, Relation, Slice
 from crossfeed.model.plan import Semijoin
 from crossfeed.model.predicates import list_predicate_columns
-
-_MAX_CACHED_KEY_COUNT = 2_000_000
 
 
 class KeyCoverage:
@@ -36,32 +33,15 @@ class KeyCoverage:
         self._filter = PredicateFilter(semijoin.predicate, evaluator)
         self._names = layout.get_stored_names(semijoin.relation_columns)
         self.key_schema = pa.schema(map(layout.schema.field, self._names))
-        self.clear_cache()
 
-    def clear_cache(self) -> None:
-        self._cache = IndexedTable(self.key_schema)
-
-    def cache_released_keys(self) -> None:
-        """Remember the keys whose last reference the current step has deleted."""
-        keys = self._read_references(self._relation.deleted)
-        keys = keys.take(find_distinct_rows(get_arrays(keys, self._names)))
-        keys = keys.filter(~self._has_reference(keys, AFTER_STEP))
-        if len(self._cache.states) > _MAX_CACHED_KEY_COUNT:
-            self.clear_cache()
-        self._cache.insert(keys.filter(~self._is_cached(keys)), 1)
-
-    def release_keys(self, keys: pa.Table) -> Mask:
-        """Return which of `keys` are referenced after the current step. The others are no longer covered."""
-        self._cache.remove(
-            np.unique(self._cache.probe(self._names, get_arrays(keys, self._names), ANY_STATE)[1])
-        )
+    def find_referenced_keys(self, keys: pa.Table) -> Mask:
+        """Return which of `keys` are referenced after the current step."""
         return self._has_reference(keys, AFTER_STEP)
 
     def find_missing_keys(self) -> tuple[pa.Table, int]:
         """Return the uncovered keys that the step's added rows reference, and the number of references."""
         keys = self._read_references(self._relation.added)
-        missing = keys.filter(~self._has_reference(keys, BEFORE_STEP))
-        return missing.filter(~self._is_cached(missing)), keys.num_rows
+        return keys.filter(~self._has_reference(keys, BEFORE_STEP)), keys.num_rows
 
     def list_keys(self, part: Slice) -> pa.Table:
         """Return the keys of one slice of the relation, and those of added rows, which can be in any slot."""
@@ -86,7 +66,3 @@ class KeyCoverage:
             states,
             lambda _, slots: self._evaluate_predicate(slots),
         )
-
-    def _is_cached(self, keys: pa.Table) -> Mask:
-        rows, _ = self._cache.probe(self._names, get_arrays(keys, self._names), ANY_STATE)
-        return np.bincount(rows, minlength=keys.num_rows) > 0

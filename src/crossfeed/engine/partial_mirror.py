@@ -51,7 +51,6 @@ class PartialAccess:
     Attributes:
         is_keyed: Whether only referenced keys are covered.
         is_filtered: Whether new rows that fail the predicate are dropped.
-        is_cached: Whether keys stay covered after their last reference has gone.
         evicted: The slice of the mirror from which to evict the rows that are not needed.
         cleared_shards: Shards whose rows are all removed first, because their log had a gap.
         refetched: The slice of the semijoin's relation whose keys are looked up in `refetched_shards`.
@@ -59,7 +58,6 @@ class PartialAccess:
 
     is_keyed: bool
     is_filtered: bool = True
-    is_cached: bool = True
     evicted: Slice | None = None
     cleared_shards: tuple[int, ...] = ()
     refetched: Slice | None = None
@@ -111,10 +109,6 @@ class PartialResolver:
             name = semijoin.relation
             self.coverage = KeyCoverage(semijoin, relations[name], layouts[name], evaluator)
 
-    def clear_cache(self) -> None:
-        if self.coverage:
-            self.coverage.clear_cache()
-
     def resolve_changes(
         self,
         access: PartialAccess,
@@ -141,11 +135,6 @@ class PartialResolver:
         coverage, totals = self.coverage if access.is_keyed else None, LookupTotals()
         semijoin = self._mirror.semijoin
         hot_keys = hot_keys_by_relation.get(semijoin.relation, NO_HOT_KEYS) if semijoin else NO_HOT_KEYS
-        # Only its owner learns of a cold key's eviction, so no other range may keep it in its cache.
-        if coverage and access.is_cached and not access.refetched and hot_keys.before == hot_keys.after:
-            coverage.cache_released_keys()
-        else:
-            self.clear_cache()
         if access.evicted:
             slots = self._relation.list_slots(access.evicted, UNCHANGED)
             yield from self._evict_rows(
@@ -219,7 +208,7 @@ class PartialResolver:
                 owners = self._router.find_owners(partitions)
             channel = (_JOIN_KEYS, 0)
             received = yield [(channel, queried, owners)]
-            needed = [table.filter(coverage.release_keys(table)) for table in received[channel]]
+            needed = [table.filter(coverage.find_referenced_keys(table)) for table in received[channel]]
             replies = yield [
                 (channel, table.select(["row"]), table.column("sender").to_numpy()) for table in needed
             ]

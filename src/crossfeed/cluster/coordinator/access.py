@@ -207,7 +207,6 @@ class AccessController:
                 mirror.name: PartialAccess(
                     is_keyed=mirror.name in gaps,
                     is_filtered=record.partial_mirrors[mirror.name].next_path != "mirror",
-                    is_cached=self._controllers[mirror.name].model.config.access != "prefilter",
                     evicted=evicted.get(mirror.name),
                     cleared_shards=gaps.get(mirror.name, ()) if is_first else (),
                     refetched=refetched if gaps.get(mirror.name) else None,

@@ -62,9 +62,6 @@ class MirrorOperator(Operator):
         cells = sample_cell_errors(self._relation, self._layout, self._layout.companion_names)
         return OperatorResult(self._relation.read_delta(), ViewErrors(cells=cells))
 
-    def clear_caches(self) -> None:
-        self.partial_resolver.clear_cache()
-
     def _collapse_changes(self, changes: Changes, is_partial: bool) -> Changes:
         table = self._mirror.table
         if changes.rows.schema != table.arrow_schema:
