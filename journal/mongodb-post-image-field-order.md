@@ -10,7 +10,11 @@ The oplog has such a move as an insert of an existing field. The server moves th
 Capture now reads every such document at the next position, as it does without post-images, and keeps the post-image only if that snapshot is gone.
 Cost: these collections get the same batched reads as others, and a changed `JSON` value can cross the network twice.
 
-Open: a log that is older than the server's history.
+In a log that is older than the server's history, the old order stayed for good. Capture now keeps up to a million such keys of a collection in memory, and reads 1,000 of them
+at each checkpoint once snapshots exist again. Cost: those reads, and one failing query every 10 s until then.
+Test: `test_field_order_of_a_late_post_image_is_corrected_once_snapshots_exist`.
+
+Open: the versions until that read, and keys that a new session forgets.
 
 | Option | Why not |
 |---|---|

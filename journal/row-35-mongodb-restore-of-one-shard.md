@@ -35,3 +35,4 @@ An oplog entry after the arrival proves nothing, since the restored shard's new 
 
 Tests: `test_restart_of_a_shard_without_a_captured_change_is_a_gap_only_after_a_restore`, `test_restore_to_a_time_after_a_recent_heartbeat_is_a_gap`,
 `test_restore_of_a_shard_that_lacks_an_earlier_change_is_a_gap`, `test_restarts_and_elections_of_shards_under_load_are_no_gap`.
+The repair of an intact shard is the expected failure `test_restart_of_a_quiet_shard_is_no_gap_if_its_oplog_grows_between_the_scans`.

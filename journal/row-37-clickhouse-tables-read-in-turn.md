@@ -19,6 +19,7 @@ With two tables of 100,000 rows and 12 to 33 inserts a second, on an overloaded 
 The same load showed that a busy `Memory` table ended the session, because the two scans of its diff have separate snapshots. That is now an error of that table, until a read succeeds.
 
 Cost: up to five passes of three scans for a busy table. A view of two tables that are never quiet for some milliseconds is `stale`.
+That is the expected failure `test_tables_whose_writes_never_pause_hold_no_view`.
 
 Tests: `test_poll_has_table_states_that_coexisted`, `test_combined_diff_detects_writes_between_its_snapshots`,
 `test_states_that_may_not_have_coexisted_are_an_error_of_only_their_pair`, `test_error_of_a_table_pair_holds_only_a_view_that_reads_both`,

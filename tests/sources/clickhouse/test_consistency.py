@@ -86,6 +86,14 @@ def test_states_that_may_not_have_coexisted_are_an_error_of_only_their_pair(data
         assert not replica.session.read_log(1).table_errors
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the server has no snapshot of two tables")
+def test_tables_whose_writes_never_pause_hold_no_view(database, monkeypatch):
+    create_tables(database, "Log")
+    with database.follow(["rates", "zones"]) as replica:
+        insert_between_reads(database, monkeypatch, 100)
+        assert not replica.session.read_log(1).table_errors
+
+
 def test_write_between_the_scans_of_a_memory_table_is_an_error_of_only_that_table(database, monkeypatch):
     build_row_query = TableQueries._build_row_query
     create_tables(database, "Memory")

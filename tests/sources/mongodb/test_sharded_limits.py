@@ -12,7 +12,7 @@ import pytest
 
 from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.model.positions import Checkpoint
-from crossfeed.sources.mongodb import event_window, history
+from crossfeed.sources.mongodb import event_window, history, shard_continuity
 from crossfeed.testbed.servers import MongoServer, ShardedMongoCluster
 from crossfeed.testbed.servers.mongo_cluster import MongosServer
 from tests.background import run_repeatedly
@@ -165,6 +165,30 @@ def test_restart_of_a_shard_without_a_captured_change_is_a_gap_only_after_a_rest
             shard.kill()
             shard.start()
             catch_up_with_retries(replica)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=LogGapError, reason="explain scans an oplog only up to its current end"
+)
+def test_restart_of_a_quiet_shard_is_no_gap_if_its_oplog_grows_between_the_scans(
+    cluster, client, monkeypatch
+):
+    def scan_and_write(source_client, start_time, event_filter):
+        """Write as many entries as a busy shard does during the scan of a long backlog."""
+        scans = scan_oplogs(source_client, start_time, event_filter)
+        if "clusterTime" in event_filter:
+            update = pymongo.UpdateOne({"_id": 1}, {"$inc": {"count": 1}}, upsert=True)
+            other.bulk_write([update] * scans["shard1"].entry_count)
+        return scans
+
+    shipments, other = create_shipments(client, "outgrown"), create_shipments(client, "growing")
+    scan_oplogs = shard_continuity._scan_oplogs
+    monkeypatch.setattr(shard_continuity, "_scan_oplogs", scan_and_write)
+    with build_replica(get_url(shipments.database)) as replica:
+        replica.backfill()
+        cluster.shards[1].kill()
+        cluster.shards[1].start()
+        catch_up_with_retries(replica, is_open=False)
 
 
 def test_resume_token_of_an_earlier_release_is_no_gap(client):

@@ -224,3 +224,20 @@ def test_json_column_has_the_field_order_of_a_pipeline_update(
         database.shipments.update_one({}, [update])
         replica.catch_up()
         assert_exact(replica, database.shipments, ["meta"])
+
+
+def test_field_order_of_a_late_post_image_is_corrected_once_snapshots_exist(database, monkeypatch):
+    monkeypatch.setattr(pending_reads, "_DEFERRED_RETRY_SECONDS", 0)
+    database.command("collMod", "shipments", changeStreamPreAndPostImages={"enabled": True})
+    padding, expired_concern = {"padding": "x" * 200}, pending_reads.build_snapshot_concern(1 << 32)
+    database.shipments.insert_many({"_id": key, "meta": padding | {"a": 1, "b": 2}} for key in (1, 2))
+    with build_replica(get_url(database), build_columns(["meta"])) as replica:
+        replica.backfill()
+        with monkeypatch.context() as patch:
+            patch.setattr(pending_reads, "build_snapshot_concern", lambda _: expired_concern)
+            update = {"$replaceWith": {"_id": "$_id", "meta": {"$literal": padding | {"b": 2, "a": 1}}}}
+            database.shipments.update_many({}, [update])
+            database.shipments.delete_one({"_id": 2})
+            replica.catch_up()
+        replica.catch_up()
+        assert_exact(replica, database.shipments, ["meta"])

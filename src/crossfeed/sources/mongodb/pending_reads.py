@@ -6,9 +6,11 @@ at an unknown later time. If the server has no such snapshot, `current_reads` ta
 the log yields no checkpoint, and after `_MAX_HOLD_SECONDS` it yields them with an error for that table.
 
 A post-image has the right values, but a field that a pipeline update has moved keeps its old index. The
-event equals that of a `$set`, so all such documents are read too. Without a snapshot their post-images stay.
+event equals that of a `$set`, so all such documents are read too. Without a snapshot their post-images stay,
+and the reads are *deferred* until the log is within the server's history again.
 """
 
+import itertools
 import logging
 import time
 from collections.abc import Collection, Mapping
@@ -30,6 +32,9 @@ from crossfeed.sources.mongodb.layout import CollectionLayout
 from crossfeed.sources.mongodb.lookups import split_requests
 
 _MAX_HOLD_SECONDS = 5.0
+_MAX_DEFERRED_KEY_COUNT = 1_000_000
+_DEFERRED_READ_KEY_COUNT = 1000
+_DEFERRED_RETRY_SECONDS = 10.0
 _HINT = (
     "To avoid this, enable changeStreamPreAndPostImages on the collection or, unless it is capped, raise "
     "minSnapshotHistoryWindowInSeconds."
@@ -66,6 +71,8 @@ class PendingReads:
         self._layouts = {name: layout.remove_filter() for name, layout in layouts.items()}
         self._last_event_times: dict[str, dict[bytes, int]] = {name: {} for name in layouts}
         self._post_image_times: dict[str, dict[bytes, int]] = {name: {} for name in layouts}
+        self._deferred_keys: dict[str, set[bytes]] = {name: set() for name in layouts}
+        self._deferred_until = dict.fromkeys(layouts, 0.0)
         self._last_table_times: dict[str, int] = {}
         self._current_reads: dict[str, CurrentReads] = {}
         self._unresolved_since: dict[str, float] = {}
@@ -106,12 +113,13 @@ class PendingReads:
         self, name: str, cluster_time: int, fetch_events: FetchEvents
     ) -> tuple[pa.Table | None, bool]:
         """Return rows as of `cluster_time`, and whether the table needs no others."""
-        keys = self._last_event_times[name]
-        if not (all_keys := keys | self._post_image_times[name]):
+        keys, deferred_keys = self._last_event_times[name], self._list_due_deferred_keys(name)
+        if not (all_keys := dict.fromkeys([*keys, *self._post_image_times[name], *deferred_keys])):
             return None, True
         try:
             rows = self._read_rows(name, all_keys, build_snapshot_concern(cluster_time))
         except SnapshotUnavailableError as error:
+            self._defer_post_image_reads(name)
             if not keys:
                 return None, True
             if reads := self._current_reads.get(name):
@@ -133,7 +141,17 @@ class PendingReads:
             self._read_rows(name, all_keys, {"level": "majority"})  # Raises unless corrected since.
             return None, False
         self._current_reads.pop(name, None)
+        self._deferred_keys[name].difference_update(all_keys)
         return rows, True
+
+    def _defer_post_image_reads(self, name: str) -> None:
+        self._deferred_until[name] = time.monotonic() + _DEFERRED_RETRY_SECONDS
+        if len(self._deferred_keys[name]) < _MAX_DEFERRED_KEY_COUNT:
+            self._deferred_keys[name].update(self._post_image_times[name])
+
+    def _list_due_deferred_keys(self, name: str) -> list[bytes]:
+        is_due = time.monotonic() >= self._deferred_until[name]
+        return list(itertools.islice(self._deferred_keys[name], _DEFERRED_READ_KEY_COUNT)) if is_due else []
 
     def _read_rows(self, table_name: str, keys: Collection[bytes], read_concern: dict[str, Any]) -> pa.Table:
         layout = self._layouts[table_name]
