@@ -40,4 +40,6 @@ and clearing it on request would make `verify` a writer.
 
 **Cost:** One more key in a batch's lookup whenever a key regains a reference. [The cache had shown no gain](access-paths.md).
 
+**Limit:** A PostgreSQL lookup can read a snapshot that is some seconds older than an unlogged write. Its key is then referenced, so the next `verify` finds the row.
+
 **Test:** `test_inserted_row_that_verify_does_not_compare_joins_its_keys_next_reference`

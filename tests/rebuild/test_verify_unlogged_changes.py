@@ -1,5 +1,7 @@
 """`crossfeed verify` on wrong rows that the log keeps writing, or that no row of the view needs."""
 
+from datetime import UTC, datetime
+
 import pytest
 
 from crossfeed.cluster.verification.verifier import verify_view
@@ -33,6 +35,11 @@ UPDATE pg_class SET relpersistence = 'u' WHERE oid = 'sites'::regclass;
 DELETE FROM sites WHERE id = 2; INSERT INTO sites VALUES (-3, 'Faro');
 UPDATE pg_class SET relpersistence = 'p' WHERE oid = 'sites'::regclass
 """
+# Lookups read held snapshots, and a logged write lets capture release the earlier ones.
+RELEASE_SNAPSHOTS_SQL = """
+UPDATE sites SET city = city WHERE id = 1
+RETURNING NOT EXISTS (SELECT FROM pg_stat_activity WHERE query ~ 'export_snapshot' AND xact_start < '{}')
+"""
 UNLOGGED_SCRIPT = """
 redis.set_repl(redis.REPL_NONE)
 redis.call('HSET', 'tier:1', 'tier', 'gold') redis.call('HSET', 'tier:2', 'points', 1000000)
@@ -63,9 +70,11 @@ def examples(tmp_path_factory):
             execute_sql(postgres.url, "DELETE FROM orders WHERE id > 1")
             pipeline.wait_for(lambda: pipeline.query("SELECT id FROM cities") == [(1,)])
             execute_sql(postgres.url, UNLOGGED_SQL)
+            release_sql = RELEASE_SNAPSHOTS_SQL.format(datetime.now(UTC))
             client.eval(UNLOGGED_SCRIPT, 0)
             with run_repeatedly(increment_points, 0.005):
                 results = {view_name: list_examples(view_name) for view_name in ("tiers", "cities")}
+            pipeline.wait_for(lambda: execute_sql(postgres.url, release_sql) == [(True,)])
             execute_sql(postgres.url, "INSERT INTO orders VALUES (4, -3)")
             rows = pipeline.wait_for(lambda: pipeline.query("SELECT city FROM cities WHERE id = 4"))
             return results | {"later cities": rows}
