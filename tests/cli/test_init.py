@@ -104,6 +104,11 @@ def test_written_config_runs_for_every_source_type(tmp_path, create_database, mo
                 assert len(fetch_view_rows(pipeline, name)) == row_count
 
 
+def test_written_view_is_not_named_like_a_catalog_table(tmp_path, create_database):
+    run_command("init", f"pg={create_database()}", "--output", path := tmp_path / "crossfeed.toml")
+    assert list(tomllib.loads(path.read_text())["views"]) == ["view_pg_orders"]
+
+
 def test_existing_file_is_not_overwritten(tmp_path, create_database):
     path = tmp_path / "crossfeed.toml"
     path.write_text("edited")

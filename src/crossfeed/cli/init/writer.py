@@ -134,7 +134,8 @@ def _format_view(source: _InspectedSource) -> str:
         source.descriptions.items(),
         key=lambda item: _rank_table(item[1]),
     )
-    view_name = re.sub(r"\W", "_", f"{source.argument.name}_{name_parts[-1]}").lower()[:63]
+    view_name = re.sub(r"\W", "_", f"{source.argument.name}_{name_parts[-1]}").lower()
+    view_name = re.sub("^pg_", "view_pg_", view_name)[:63]  # A table of `pg_catalog` would hide the view.
     columns = ", ".join(_list_column_names(description))
     sql = f"SELECT {columns}\nFROM {_format_table_name(source.argument, name_parts)}\n"
     is_literal = "'''" not in sql and sql.replace("\n", "").isprintable()
