@@ -24,3 +24,14 @@ reached a restored source and capture did not. The gateway has the same inputs t
 that succeeds. The cost is that a served position times out during an outage of its shard. Remembering positions that were confirmed
 before would avoid that, and was rejected: a restored Delta table repeats every version number, and LSNs can repeat too.
 Test: `test_position_of_a_source_that_capture_cannot_reach_does_not_end_the_wait`.
+
+## Whether the wait during an outage can go
+
+A reviewer called it a weaker promise. The earlier manual said "returns once the views include a source's position", and that release returned at once in an outage. Two histories show that it cannot do both:
+
+1. A client commits at position P, the view serves P, and the source goes down.
+2. The same, but the source is then restored where only the client reaches it, and the client commits another row at P.
+
+Crossfeed receives the same messages in both, and the same call. Returning is right in the first and loses the client's write in the second. So it can return only if the position names its log,
+as Valkey's does, or if another source of the view is down. Both work, and now have tests. Two more exceptions were rejected. A `generation` argument does not help, since the client can learn the generation only
+from Crossfeed, which has not seen the restore. MongoDB's cluster times repeat only if the restored server's clock is behind, but the manual promises that the sources' clocks do not matter.

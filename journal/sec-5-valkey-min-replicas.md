@@ -44,3 +44,8 @@ three times in 25 s, each in a new generation, and every checkpoint was right. T
 
 A scan, and `INFO` polls that show an unchanged offset, cannot replace the stream. Without a backlog the server does not advance its offset, so expiry, or writes while the setting is
 lowered between two polls, would go unseen. Only a consumer creates the backlog.
+
+## A script that can pass
+
+Case KS9 fails before its check: its setup waits 90 s for a fresh view, and `run` has exited with "has 0 current replicas and min-replicas-to-write 1". A replacement keeps the check, with 200 writes over
+10 s instead of one. It either accepts that exit, or sets the quorum once the view is fresh. Release afdb2f6 let the primary accept all 200 writes in both forms, and this one none.

@@ -76,3 +76,17 @@ def test_position_of_a_source_that_capture_cannot_reach_does_not_end_the_wait(ga
     gateway.head = HeadRead(1, None)
     with gateway.connect() as connection:
         check_wait_times_out(connection)
+
+
+def test_served_position_that_names_its_log_ends_the_wait_during_an_outage(gateway):
+    gateway.head = HeadRead(1, None)
+    gateway.database.set_status(build_status(position=f"{'a' * 40}:7", status="stale"))
+    with gateway.connect() as connection:
+        assert connection.execute(f"SELECT crossfeed.wait_for('erp', '{'a' * 40}:7')").fetchone() == (True,)
+        check_wait_times_out(connection, f"'erp', '{'b' * 40}:7'")
+
+
+def test_outage_of_another_source_does_not_delay_a_served_position(gateway):
+    gateway.database.set_status(build_status(status="stale", complete_at=1000.0))
+    with gateway.connect() as connection:
+        assert connection.execute("SELECT crossfeed.wait_for('erp', '0/1')").fetchone() == (True,)
