@@ -1,5 +1,6 @@
 """Subqueries see their own outer row, and keep the order that PostgreSQL gives their input."""
 
+import psycopg
 import pytest
 
 from tests.serving.dialect.test_query_structures import check_equal_answers
@@ -67,6 +68,77 @@ ROUTES = "(SELECT scan_id, ARRAY[scan_id, 0, -1] AS stops FROM scans WHERE scan_
 )
 def test_input_order_reaches_aggregates_and_limits(check_queries, sql):
     check_queries(sql)
+
+
+LATEST_FIRST = "(SELECT * FROM scans ORDER BY shipment_id, scan_id DESC) s"
+
+
+@pytest.mark.parametrize("order", ["", "ORDER BY shipment_id", "LIMIT 900"])
+def test_input_order_reaches_distinct_on(check_queries, order):
+    check_queries(f"SELECT DISTINCT ON (shipment_id) shipment_id, scan_id FROM {LATEST_FIRST} {order}")
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        *(f"{name} OVER (PARTITION BY shipment_id)" for name in ("row_number()", "rank()", "count(*)")),
+        *(f"{name}(scan_id) OVER (PARTITION BY shipment_id)" for name in ("lag", "last_value")),
+        "first_value(scan_id) OVER (ORDER BY shipment_id)",
+        "sum(scan_id) OVER (PARTITION BY shipment_id ROWS 1 PRECEDING)",
+        "count(*) OVER (PARTITION BY shipment_id ROWS 1 PRECEDING EXCLUDE TIES)",
+    ],
+)
+def test_input_order_reaches_windows(check_queries, call):
+    check_queries(f"SELECT sum(scan_id % 99 * n) FROM (SELECT scan_id, {call} AS n FROM {LATEST_FIRST}) t")
+
+
+@pytest.mark.parametrize("fraction", [0.55, 0.56, 0.68, 0.8, 0.95, 0.5000000000000001])
+def test_discrete_percentile_has_the_index_of_postgres(check_queries, fraction):
+    check_queries(
+        f"SELECT n, percentile_disc({fraction}) WITHIN GROUP (ORDER BY order_id) "
+        "FROM freight JOIN generate_series(1, 200) n ON order_id < n GROUP BY n"
+    )
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "count(*) FILTER (WHERE id <> 0 AND 100 / id > 9)",
+        "bool_or(id <> 0 AND 100 / id > 9)",
+        "id, NOT (id = 0 OR 100 / id > 9), nullif(id, 3) > 0 AND 100 / id > 50 AND 7 / id > 1",
+        "id, CASE WHEN 'All'::text = 'All' THEN true ELSE id = 'All'::text::int END",
+        "CASE WHEN true THEN ROW(id, 1) ELSE ROW(2, id) END, coalesce(ARRAY[1], ARRAY[id])",
+        "CASE WHEN false THEN sum(id) END, CASE 1 WHEN 2 THEN 1.25 WHEN 1 THEN 2.5 ELSE max(id) END",
+        "sum(id) * CASE WHEN 0 > 0 THEN 100 / 0 ELSE 0 END",
+        "id, coalesce(nullif(id, 1), 1, 1 / 0), true OR 1 / 0 = id, 1 > 2 AND 1 / 0 = id",
+    ],
+)
+def test_operand_that_an_earlier_one_excludes_causes_no_error(check_queries, expression):
+    check_queries(f"SELECT {expression} FROM terms")
+
+
+def test_fraction_from_a_group_key_is_refused(unsharded_gateway):
+    sql = "SELECT percentile_cont(p) WITHIN GROUP (ORDER BY id) FROM typed, (VALUES (0.5)) v(p) GROUP BY p"
+    with unsharded_gateway.connect() as connection, pytest.raises(psycopg.NotSupportedError):
+        connection.execute(sql)
+
+
+TIMES = "(SELECT timestamp '2024-01-01' + order_id * interval '5h' AS at FROM freight WHERE order_id < 800)"
+MONTH_FRAME_SQL = (
+    f"SELECT at, count(*) OVER (ORDER BY at RANGE '1 month' PRECEDING) FROM {TIMES} t ORDER BY 1"
+)
+
+
+def test_frame_of_months_has_the_rows_within_its_bounds(reference, unsharded_gateway):
+    frame = f"SELECT count(*) FROM {TIMES} f WHERE f.at BETWEEN t.at - interval '1 month' AND t.at"
+    with reference.connect() as postgres, unsharded_gateway.connect() as connection:
+        expected = postgres.execute(f"SELECT at, ({frame}) FROM {TIMES} t ORDER BY 1").fetchall()
+        assert connection.execute(MONTH_FRAME_SQL).fetchall() == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PostgreSQL's frame never moves backward")
+def test_frame_of_months_has_the_rows_of_postgres(check_queries):
+    check_queries(MONTH_FRAME_SQL)
 
 
 def test_column_named_like_a_short_alias_is_not_taken_for_the_outer_table(

@@ -53,6 +53,7 @@ class _Scope:
     cte_names: dict[str, str] = field(default_factory=dict)
     targets: dict[str, Scalar] = field(default_factory=dict)
     aggregates: list[tree.Aggregate] = field(default_factory=list)
+    window_calls: list[tree.Aggregate] = field(default_factory=list)
     volatile_aggregates: list[tree.Aggregate] = field(default_factory=list)
 
     def get_key_indexes(self, references: Iterable[str]) -> tuple[int, ...]:
@@ -130,6 +131,8 @@ class _QueryConverter(ScalarConverter):
             set_call_count=_count_set_calls(query["targetList"]) if query["hasTargetSRFs"] == "true" else 0,
         )
         self._input_order.order_aggregates(select, scope.aggregates)
+        self._input_order.order_windows(select, scope.window_calls)
+        self._input_order.order_duplicates(select)
         if select.limit or select.offset:
             self._input_order.order_rows(select)
         return select
@@ -305,6 +308,7 @@ class _QueryConverter(ScalarConverter):
             self._get_type(node["wintype"]), self._convert_scalars(node["args"]), function
         )
         aggregate = tree.Aggregate(call.type, call, self._convert_optional(node["aggfilter"]), window)
+        self._scopes[-1].window_calls.append(aggregate)
         if self._volatile_call_count > call_count:
             self._scopes[-1].volatile_aggregates.append(aggregate)
         return aggregate

@@ -1,7 +1,8 @@
 """Makes explicit the order that rows have from a sorted subquery or from a set-returning function.
 
-Standard SQL leaves it open, but PostgreSQL passes it on to aggregates such as `array_agg`, to LIMIT and to
-`ARRAY(...)`. DuckDB reads rows in parallel, and turns a correlated subquery into a join.
+Standard SQL leaves it open, but PostgreSQL passes it on to aggregates such as `array_agg`, to windows, to
+DISTINCT ON, to LIMIT and to `ARRAY(...)`. DuckDB reads rows in parallel, and turns a correlated subquery into
+a join.
 """
 
 from collections.abc import Iterable, Iterator
@@ -10,6 +11,8 @@ from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.wire.pg_types import INT8
 
 _CONCATENATING_PREFIXES = ("array_agg", "string_agg", "json_", "jsonb_", "xmlagg")
+_FRAMELESS_FUNCTIONS = ("row_number", "ntile", "lag", "lead")
+_PEER_FUNCTIONS = ("rank", "dense_rank", "percent_rank", "cume_dist")
 
 
 class InputOrder:
@@ -29,6 +32,18 @@ class InputOrder:
             if is_unordered and aggregate.call.function.name.startswith(_CONCATENATING_PREFIXES):
                 aggregate.order = self._find_source_order(select)
 
+    def order_windows(self, select: tree.Select, calls: Iterable[tree.Aggregate]) -> None:
+        for call in calls:
+            if call.window and _accepts_tie_breakers(call.call.function.name, call.window):
+                call.window = _add_tie_breakers(call.window, self._find_subquery_order(select))
+
+    def order_duplicates(self, select: tree.Select) -> None:
+        """Sort the rows of which DISTINCT ON keeps the first."""
+        if not select.distinct_keys or select.has_ties or set(select.outputs) <= set(select.distinct_keys):
+            return
+        if not select.set_call_count:
+            select.order += self._find_subquery_order(select)
+
     def order_rows(self, query: tree.Query) -> None:
         if isinstance(query, tree.Select):
             query.order = self._find_row_order(query)
@@ -45,6 +60,12 @@ class InputOrder:
         if len(select.sources) != 1 or isinstance(select.sources[0], tree.Join) or select.set_call_count:
             return ()
         return self._find_source_order(select)
+
+    def _find_subquery_order(self, select: tree.Select) -> tuple[tree.SortKey, ...]:
+        match select.sources:
+            case [tree.QuerySource() | tree.CteSource()] if not select.group_alias:
+                return self._find_source_order(select)
+        return ()
 
     def _find_source_order(self, select: tree.Select) -> tuple[tree.SortKey, ...]:
         keys: list[tree.SortKey] = []
@@ -81,6 +102,29 @@ class InputOrder:
             yield key._replace(
                 value=tree.ColumnReference(key.value.type, alias, query.outputs.index(key.value))
             )
+
+
+def _accepts_tie_breakers(name: str, window: tree.Window) -> bool:
+    """Return whether a window call depends on the order of peers, but not on which rows are peers."""
+    if window.unit == "RANGE" and (window.start.offset or window.end.offset):  # It allows only one key.
+        return False
+    if name in _FRAMELESS_FUNCTIONS:
+        return bool(window.partition or window.order)  # Otherwise DuckDB streams the rows in their order.
+    if name in _PEER_FUNCTIONS or window.exclusion in ("GROUP", "TIES"):
+        return False
+    if window.unit == "ROWS":
+        return True
+    if window.start.keywords != "UNBOUNDED PRECEDING":
+        return False
+    if window.end.keywords == "UNBOUNDED FOLLOWING" or not (window.order or window.end.offset):
+        return name.startswith(("first_value", "last_value", "nth_value", *_CONCATENATING_PREFIXES))
+    return name == "first_value" and not (window.end.offset or window.exclusion)
+
+
+def _add_tie_breakers(window: tree.Window, keys: tuple[tree.SortKey, ...]) -> tree.Window:
+    if keys and window.unit != "ROWS" and not window.order:  # All rows were peers of the current one.
+        window = window._replace(end=tree.FrameBound(None, "UNBOUNDED FOLLOWING"))
+    return window._replace(order=window.order + keys)
 
 
 def _expand_rows(keys: Iterable[tree.SortKey]) -> Iterator[tree.SortKey]:

@@ -16,7 +16,16 @@ from crossfeed.serving.sql.emitter import operations
 from crossfeed.serving.sql.emitter.columns import read_column
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
 from crossfeed.serving.sql.emitter.folding import ConstantFolder
+from crossfeed.serving.sql.emitter.padding import PaddingTracer, reads_padding
 from crossfeed.serving.sql.emitter.rows import DerivedTable, Grouping, TextColumns, list_stored_parts
+from crossfeed.serving.sql.emitter.short_circuits import (
+    build_lazy_connective,
+    excludes_later_arguments,
+    excludes_next_result,
+    is_connective,
+    list_conditions,
+    needs_lazy_evaluation,
+)
 from crossfeed.serving.sql.templates.fallback import build_fallback_cast
 from crossfeed.serving.sql.templates.registry import translate_call, translate_text_cast
 from crossfeed.serving.sql.templates.zoned_calls import has_instants
@@ -47,6 +56,9 @@ class ScalarEmitter(ABC):
     def __init__(self, catalog: Catalog, context: TranslationContext) -> None:
         self._context = context
         self._folder = ConstantFolder(catalog, context)
+        self._padding = PaddingTracer(context.tables)
+        self._padded_nodes: set[tree.Scalar] = set()
+        self._conditions: set[tree.Scalar] = set()
         self._names = (f"{tree.ALIAS_PREFIX}s{index}" for index in itertools.count())
         self._sources: dict[str, Table | Sequence[Expression]] = {}
         self._groupings: dict[str, Grouping] = {}
@@ -74,12 +86,34 @@ class ScalarEmitter(ABC):
     def _emit_subquery(self, node: tree.Subquery) -> Expression: ...
 
     def _emit_scalar(self, node: tree.Scalar) -> Expression:
+        length = self._find_padded_length(node) if node in self._padded_nodes else 0
         value = self._known_values.get(node) or self._dispatch_node(node)
+        if length:
+            value = Expression(f"rpad({value.sql}, {length}, ' ')", value.type)
         if value.type is not node.type:
             raise_unsupported(f"a value of type {value.type.sql_name} in place of {node.type.sql_name}")
         if len(value.sql) + len(value.scale_sql or "") > _MAX_EXPRESSION_LENGTH:
             raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, "an expression is too large or nested too deeply")
         return value
+
+    def _emit_condition(self, node: tree.Scalar) -> Expression:
+        """Emit a filter, in which DuckDB skips operands by itself, and whose parts scans and joins use."""
+        self._conditions.update(list_conditions(node))
+        return self._emit_scalar(node)
+
+    def _find_padded_length(self, node: tree.Scalar) -> int:
+        """Return the length to which `node` must be padded, or 0 after passing that on to its branches."""
+        self._padded_nodes.remove(node)
+        if len(lengths := self._padding.find_lengths(node)) <= 1:
+            return max(lengths, default=0)
+        match node:
+            case tree.Operation(kind=OperationKind.CASE | OperationKind.COALESCE | OperationKind.RELABEL):
+                self._padded_nodes.update(item for item in node.arguments if item.type is node.type)
+            case tree.Binding():
+                self._padded_nodes.add(node.body)
+            case _:
+                raise_unsupported("a pattern or octet_length over char(n) values of several lengths")
+        return 0
 
     def _dispatch_node(self, node: tree.Scalar) -> Expression:
         check_cancellation()
@@ -155,14 +189,21 @@ class ScalarEmitter(ABC):
 
     def _emit_application(self, node: tree.Application) -> Expression:
         """Templates may repeat an argument, so a volatile one is bound to a variable."""
-        arguments, volatile_arguments = [], {}
+        arguments: list[Expression] = []
+        volatile_arguments, is_decided = {}, False
+        if reads_padding(node):
+            self._padded_nodes.add(node.arguments[0])
+        if isinstance(node, tree.Operation) and node.kind is OperationKind.CASE:
+            self._conditions.update(*map(list_conditions, node.arguments[:-1:2]))
         for argument in node.arguments:
             call_count = self._volatile_call_count
-            value = self._emit_scalar(argument)
-            if self._volatile_call_count > call_count and not _is_connective(node):
+            is_skipped = is_decided or excludes_next_result(node, arguments)
+            value = build_constant(None, argument.type) if is_skipped else self._emit_scalar(argument)
+            if self._volatile_call_count > call_count and not is_connective(node):
                 value, name = convert_to_text_numeric(value), next(self._names)
                 volatile_arguments[name], value = value.sql, value.replace_sql(name)
             arguments.append(value)
+            is_decided = is_decided or excludes_later_arguments(node, arguments)
         result = self._apply_node(node, arguments)
         for name, sql in volatile_arguments.items():
             result = Expression(
@@ -197,6 +238,8 @@ class ScalarEmitter(ABC):
     def _apply_operation(self, node: tree.Operation, arguments: list[Expression]) -> Expression:
         match node.kind:
             case OperationKind.AND | OperationKind.OR:
+                if node not in self._conditions and needs_lazy_evaluation(node):
+                    return build_lazy_connective(node.kind.name, arguments)
                 return operations.build_connective(node.kind.name, arguments)
             case OperationKind.NOT:
                 return Expression(f"(NOT {arguments[0].sql})", BOOL)
@@ -230,6 +273,7 @@ class ScalarEmitter(ABC):
 
     def _emit_body(self, node: tree.Binding, value: Expression) -> Expression:
         self._known_values[node.variable] = value
+        self._padding.variables[node.variable] = node.arguments[0]
         return self._emit_scalar(node.body)
 
     def _transform_elements(self, array: Expression, emit_element: Callable[[Expression], Expression]) -> str:
@@ -326,7 +370,10 @@ class ScalarEmitter(ABC):
             self._emit_window(node.window) if node.window else None,
             None if node.window else self._groupings[node.group_alias].add_column,
         )
+        read_count = len(self._read_aliases)
         arguments = tuple(map(emit_input, node.call.arguments))
+        if node.is_ordered_set and node.group_alias in self._read_aliases[read_count:]:
+            raise_unsupported(f"a grouped column as the direct argument of {node.call.function.name}")
         return translate_call(
             Call(node.call.function, arguments, node.type, self._context.time_zone, clauses=clauses)
         )
@@ -379,7 +426,3 @@ def _filter_value(value: Expression, filter_sql: str) -> Expression:
 
     filtered = value.replace_sql(*(apply_filter([sql]) for sql in list_stored_parts([value])))
     return replace(filtered, origin=Choice([value], apply_filter))
-
-
-def _is_connective(node: tree.Application) -> bool:
-    return isinstance(node, tree.Operation) and node.kind in (OperationKind.AND, OperationKind.OR)

@@ -5,6 +5,7 @@ import itertools
 import math
 from dataclasses import replace
 from decimal import Decimal
+from fractions import Fraction
 
 from crossfeed.serving.sql.templates.integers import INTEGER_TYPES
 from crossfeed.serving.sql.templates.intervals import PART_PATTERNS, scale_interval
@@ -346,12 +347,21 @@ def _translate_percentiles(call: Call, fractions: Expression) -> Expression | st
     return f"CASE WHEN {_translate_count(call, value)} > 0 THEN [{elements}] END"
 
 
+def _has_exact_index(fraction: float) -> bool:
+    """Return whether PostgreSQL's `ceil(count * fraction)` is that of the decimal number, as in DuckDB.
+
+    A product that should be an integer is rounded back to it if the relative excess is at most 2**-54.
+    """
+    decimal = Fraction(repr(fraction))
+    is_rounded_back = decimal.denominator <= 10_000 and (Fraction(fraction) - decimal) * 2**54 <= decimal
+    return (fraction * 1024).is_integer() or (fraction >= 0.5 and is_rounded_back)
+
+
 def _build_percentile(call: Call, fraction: float) -> str:
     clauses, is_discrete = get_clauses(call), call.function.name == "percentile_disc"
     value, is_descending, _ = clauses.order[0]
     fraction_sql = f"CAST('{fraction}' AS DOUBLE)"
-    # DuckDB's discrete index comes from `count - count * fraction`, which is exact only in these cases.
-    has_same_index = not is_discrete or fraction >= 0.5 or (fraction * 1024).is_integer()
+    has_same_index = not is_discrete or _has_exact_index(fraction)
     if has_same_index and not is_descending and value.type.name != "interval":
         sql = clauses.build_call(f"quantile_{'disc' if is_discrete else 'cont'}", value.sql, fraction_sql)
         return sql if is_discrete else _check_finite(sql)

@@ -1,0 +1,69 @@
+"""Patterns see the padding of a `char(n)` column, which the view does not store."""
+
+import psycopg
+import pytest
+from msgspec.structs import replace
+
+from crossfeed.model.types import SourceType
+from tests.serving.dialect.test_query_structures import check_equal_answers
+from tests.serving.gateway import build_status, compute_view_rows, replace_view
+
+CODES_SQL = """
+    SELECT i AS id, ['A', 'AB', 'ABCD', '12', 'é', '', NULL][i % 7 + 1] AS code,
+        ['B', 'AB', NULL][i % 3 + 1] AS short_code FROM range(21) t(i)
+"""
+MIXED_CODES = "(SELECT code FROM codes UNION ALL SELECT short_code FROM codes) t"
+
+
+@pytest.fixture(scope="module")
+def gateway(reference, unsharded_gateway):
+    reference.load_view("codes", CODES_SQL)
+    with reference.connect() as connection:
+        connection.execute("ALTER TABLE codes ALTER code TYPE char(4), ALTER short_code TYPE char(2)")
+    columns, rows = compute_view_rows(CODES_SQL)
+    for index, length in ((1, 4), (2, 2)):
+        columns[index] = replace(columns[index], source_type=SourceType("char", length=length))
+    replace_view(unsharded_gateway.database, build_status("codes"), columns, 2, [rows])
+    return unsharded_gateway
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        *("code LIKE '%B'", "code NOT LIKE 'A___'", "code LIKE 'A%'", "code LIKE 'A %'", "code ILIKE 'ab'"),
+        *("code ~ '^[0-9]+$'", "code !~* 'b$'", "code SIMILAR TO '_ +'", "code LIKE short_code"),
+        *("code LIKE ANY (ARRAY['%B', 'é___'])", "code::text LIKE '%B'", "code::char(3) LIKE 'AB_'"),
+        *("coalesce(code, short_code, 'B') LIKE '%B'", "nullif(code, 'A') LIKE '%B'", "octet_length(code)"),
+        "CASE WHEN id < 9 THEN code ELSE short_code END LIKE '%B'",
+        "CASE id % 2 WHEN 0 THEN code ELSE 'B' END LIKE '%B'",
+        "CASE code WHEN 'A' THEN short_code END LIKE '%B'",
+        "lag(code) OVER (ORDER BY id) LIKE '%B'",
+        "(ARRAY[code])[1] LIKE '%B'",
+        "(SELECT code FROM codes other WHERE other.id = codes.id) LIKE '%B'",
+    ],
+)
+def test_pattern_sees_the_padding(reference, gateway, condition):
+    check_equal_answers(reference, gateway, [f"SELECT id, {condition} FROM codes"])
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT code LIKE '%B', min(code) LIKE '%B' FROM codes GROUP BY code",
+        "WITH t AS (SELECT DISTINCT code FROM codes) SELECT code LIKE '%B' FROM t",
+        "SELECT code LIKE '%B' FROM (SELECT code FROM codes UNION SELECT code FROM codes) t",
+        "SELECT code LIKE '%B' FROM codes a FULL JOIN codes b USING (code)",
+        "SELECT item LIKE '%B' FROM codes, unnest(ARRAY[code]) item",
+        "SELECT item LIKE '%B' FROM codes, LATERAL (VALUES (code)) t(item)",
+        "WITH RECURSIVE t AS (SELECT id, code FROM codes UNION ALL SELECT id + 9, code FROM t WHERE id < 9) "
+        "SELECT code LIKE '%B' FROM t",
+        f"SELECT code LIKE 'A%' FROM {MIXED_CODES}",
+    ],
+)
+def test_padding_passes_through_subqueries_and_groups(reference, gateway, sql):
+    check_equal_answers(reference, gateway, [sql])
+
+
+def test_pattern_that_needs_an_unknown_padding_is_refused(gateway):
+    with gateway.connect() as connection, pytest.raises(psycopg.NotSupportedError, match="several lengths"):
+        connection.execute(f"SELECT code LIKE '%B' FROM {MIXED_CODES}")
