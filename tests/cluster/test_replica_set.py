@@ -1,6 +1,7 @@
 """The coordinator's choice of runners while workers come and go, over real connections."""
 
 import asyncio
+import time
 from collections import Counter
 
 import pytest
@@ -246,6 +247,8 @@ def test_standby_is_healthy_only_if_loaded_and_neither_demoted_nor_quarantined()
                 await asyncio.sleep(0.01)
         [standby] = cluster.replicas.find_runners(HEAD)
         assert standby is not runner
+        standby.worker.quarantined_until = time.monotonic() - 0.001
+        assert not cluster.replicas.has_healthy_standby(0)
         for exclude_worker in (Membership.quarantine_worker, Membership.demote_worker):
             exclude_worker(cluster.membership, standby.worker.address)
             assert not cluster.replicas.has_healthy_standby(0)

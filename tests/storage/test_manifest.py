@@ -3,7 +3,6 @@
 import threading
 from collections import Counter
 
-import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -78,7 +77,6 @@ def test_follower_of_one_range_reads_no_more_in_a_larger_cluster():
     assert byte_counts[1] < 1.2 * byte_counts[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node names only its parent")
 def test_standby_needs_fewer_round_trips_than_it_has_missed_versions(monkeypatch):
     store, manifest, reader_threads = MemoryStore(), Manifest(ManifestRef(), (), ()), []
     for index in range(32):
@@ -91,3 +89,18 @@ def test_standby_needs_fewer_round_trips_than_it_has_missed_versions(monkeypatch
     monkeypatch.setattr(store, "get", record_read)
     assert len(read_added_layers(store, manifest.head, [ManifestRef()])[1]) == 32
     assert reader_threads.count(threading.current_thread()) < 32, "all reads were sequential"
+
+
+def test_new_reader_needs_no_node_before_the_last_snapshot():
+    store, manifest = MemoryStore(), Manifest(ManifestRef(), (), ())
+    for index in range(50):
+        known, manifest = manifest, manifest.append_layers(store, f"node{index}", [create_layer(1)])
+        if index % 20 == 3:
+            manifest = manifest.replace_layers(store, f"merge{index}", 0, 2, create_layer(1))
+        for name in store.keys() - manifest.get_object_names():
+            del store[name]
+        assert (
+            read_manifest(store, manifest.head)
+            == read_manifest(store, manifest.head, known=known)
+            == manifest
+        )

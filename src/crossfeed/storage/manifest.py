@@ -2,7 +2,8 @@
 
 Each commit writes one node with the layers that it adds and a reference to its parent. Compaction, and
 every `_MAX_CHAIN_LENGTH`-th commit, also writes a snapshot of the whole list. A new reader walks back to
-the last snapshot, and a follower walks back to the node that it already has.
+the last snapshot, and a follower walks back to the node that it already has. A node also names its nearest
+ancestors, so that a reader fetches those in one round trip.
 
 A node or snapshot is split by partition into *parts*, one object each. So the bytes that a reader of some
 partitions fetches, and the readers of one object, do not grow with the cluster. For the same reason, a node's
@@ -12,7 +13,7 @@ parts repeat the inlined data of small pieces that every reader needs.
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import chain
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -26,6 +27,7 @@ from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 ValueT = TypeVar("ValueT")
 
 _MAX_CHAIN_LENGTH = 128
+_MAX_ANCESTOR_COUNT = 16
 _FIRST_READ_SIZE = 1 << 20
 
 
@@ -37,10 +39,21 @@ class ManifestRef(msgspec.Struct, frozen=True):
     part_count: int = 1
 
 
+class _NodeLink(NamedTuple):
+    reference: ManifestRef
+    has_snapshot: bool
+
+
 class _Node(msgspec.Struct, frozen=True):
+    """`ancestors` begins with `parent`. It is empty in the nodes of earlier releases."""
+
     parent: ManifestRef
     added_layers: tuple[Layer, ...]
     has_snapshot: bool
+    ancestors: tuple[_NodeLink, ...] = ()
+
+    def list_child_ancestors(self, reference: ManifestRef) -> tuple[_NodeLink, ...]:
+        return (_NodeLink(reference, self.has_snapshot), *self.ancestors)[:_MAX_ANCESTOR_COUNT]
 
 
 @dataclass(frozen=True)
@@ -50,6 +63,7 @@ class Manifest:
     head: ManifestRef
     layers: tuple[Layer, ...]
     chain_names: tuple[str, ...]
+    child_ancestors: tuple[_NodeLink, ...] = ()
 
     def get_object_names(self) -> set[str]:
         return {piece.extent.object_name for layer in self.layers for piece in layer} | set(self.chain_names)
@@ -83,6 +97,7 @@ class Manifest:
         layers: tuple[Layer, ...],
         objects: Mapping[str, bytes],
     ) -> "Manifest":
+        node = replace(node, ancestors=self.child_ancestors)
         values: dict[str, object] = {}
         for index, part in enumerate(split_layers(layers, part_count) if node.has_snapshot else ()):
             values[f"{name}-snapshot-{index}"] = part
@@ -91,7 +106,8 @@ class Manifest:
         objects = {**objects, **{item: encode_header(value) for item, value in values.items()}}
         map_concurrently(lambda item: store.put(*item), objects.items())
         chain_names = tuple(values) if node.has_snapshot else (*self.chain_names, *values)
-        return Manifest(ManifestRef(self.head.sequence + 1, name, part_count), layers, chain_names)
+        head = ManifestRef(self.head.sequence + 1, name, part_count)
+        return Manifest(head, layers, chain_names, node.list_child_ancestors(head))
 
 
 def _remove_inlined_data(layer: Layer) -> Layer:
@@ -126,18 +142,22 @@ def read_manifest(
         return known
     layers: tuple[Layer, ...] = ()
     chain_names: tuple[str, ...] = ()
-    for reference, node in _walk_nodes(store, head, 0, partitions):
+    child_ancestors: tuple[_NodeLink, ...] = ()
+    known_heads = [ManifestRef(), known.head] if known else [ManifestRef()]
+    for reference, node in _walk_nodes(store, head, known_heads, partitions, stops_at_snapshot=True):
+        child_ancestors = child_ancestors or node.list_child_ancestors(head)
         part_indexes = range(reference.part_count)
         chain_names = (*(f"{reference.name}-{index}" for index in part_indexes), *chain_names)
         if node.has_snapshot:
             name = f"{reference.name}-snapshot"
             parts = _read_parts(store, name, reference.part_count, partitions, tuple[Layer, ...])
             layers = _join_parts(parts, reference.part_count, partitions) + layers
-            return Manifest(head, layers, (*(f"{name}-{index}" for index in part_indexes), *chain_names))
+            chain_names = (*(f"{name}-{index}" for index in part_indexes), *chain_names)
+            break
         layers = (*map(_remove_inlined_data, node.added_layers), *layers)
         if known and node.parent == known.head:
-            return Manifest(head, known.layers + layers, known.chain_names + chain_names)
-    return Manifest(head, layers, chain_names)
+            layers, chain_names = known.layers + layers, known.chain_names + chain_names
+    return Manifest(head, layers, chain_names, child_ancestors)
 
 
 def read_added_layers(
@@ -154,7 +174,7 @@ def read_added_layers(
     if head in known:
         return head, ()
     layers: tuple[Layer, ...] = ()
-    for _, node in _walk_nodes(store, head, min(item.sequence for item in known), partitions):
+    for _, node in _walk_nodes(store, head, known, partitions, stops_at_snapshot=False):
         layers = node.added_layers + layers
         if node.parent in known:
             return node.parent, layers
@@ -162,14 +182,33 @@ def read_added_layers(
 
 
 def _walk_nodes(
-    store: ObjectStore, head: ManifestRef, oldest_sequence: int, partitions: PartitionRange
+    store: ObjectStore,
+    head: ManifestRef,
+    known: Collection[ManifestRef],
+    partitions: PartitionRange,
+    stops_at_snapshot: bool,
 ) -> Iterator[tuple[ManifestRef, _Node]]:
-    """Yield each node after `oldest_sequence`, newest first."""
-    while head.sequence > oldest_sequence:
-        parts = _read_parts(store, head.name, head.part_count, partitions, _Node)
-        added = _join_parts([part.added_layers for part in parts], head.part_count, partitions)
-        yield head, replace(parts[0], added_layers=added)
-        head = parts[0].parent
+    """Yield the nodes from `head` back to one of `known`, or to their oldest sequence. No other is read."""
+
+    def read_node(reference: ManifestRef) -> _Node:
+        parts = _read_parts(store, reference.name, reference.part_count, partitions, _Node)
+        added = _join_parts([part.added_layers for part in parts], reference.part_count, partitions)
+        return replace(parts[0], added_layers=added)
+
+    def select_needed(links: Sequence[_NodeLink]) -> Iterator[ManifestRef]:
+        for reference, has_snapshot in links:
+            if reference in known or reference.sequence <= oldest_sequence:
+                return
+            yield reference
+            if has_snapshot and stops_at_snapshot:
+                return
+
+    oldest_sequence = min(item.sequence for item in known)
+    links: Sequence[_NodeLink] = [_NodeLink(head, False)]
+    while references := list(select_needed(links)):
+        nodes = map_concurrently(read_node, references)
+        yield from zip(references, nodes, strict=True)
+        links = nodes[-1].ancestors or [_NodeLink(nodes[-1].parent, False)]
 
 
 def _read_parts(

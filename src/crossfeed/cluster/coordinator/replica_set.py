@@ -29,6 +29,8 @@ _MAX_WARM_DISTANCE = 2
 _MAX_WAIT_FOR_PRIMARY = 1.0
 _MAX_WAIT_FOR_RESIZE = 10.0
 _MAX_WAIT_AFTER_DEMOTION = 5.0
+_QUARANTINE_GRACE_PERIOD = 20.0
+"""For this long after its quarantine, a worker may still be unreachable. No step is abandoned for it."""
 _MIN_STANDBY_SYNC_INTERVAL, _STANDBY_SYNCS_PER_SECOND = 1.0, 100
 """A standby applies several versions at once, which costs about as much as one."""
 _SYNC_PHASE_COUNT = 7
@@ -157,8 +159,11 @@ class ReplicaSet:
 
     def has_healthy_standby(self, range_index: int) -> bool:
         """Return whether a worker that is neither demoted nor quarantined has synchronized the range."""
-        healthy = self._select_healthy(self._ranges[range_index])
-        return any(state.head is not None and state.sync_started_at is None for state in healthy)
+        return any(
+            state.head is not None and state.sync_started_at is None
+            for state in self._select_healthy(self._ranges[range_index])
+            if time.monotonic() > state.worker.quarantined_until + _QUARANTINE_GRACE_PERIOD
+        )
 
     def get_pins(self) -> Iterator[int]:
         return (state.pinned_sequence for state in _list_states(self._ranges + self._next_ranges))
