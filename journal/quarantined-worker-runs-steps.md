@@ -9,11 +9,17 @@
 
 **Fix:** The report of a worker that was chosen in spite of its demotion counts. A quarantined worker is passed over while a healthy one catches up.
 
-**Still open:** Passing it over for demoted workers too was undone, since it worsened LIMIT-6. With that, the same three faults cost 39 s in one run,
-and the whole 70 s in five. No step began during a quarantine, so the slow standbys
-probably need that long to read the manifests that they have missed. After the
-[later fixes](partitioned-worker-quarantines-its-peers.md) one run cost 69.5 s, of which 45 s passed between the right quarantine and the first step's timeout.
-Each manifest names only its parent, so each missed version costs a round trip, there 1.5 s. Concurrent reads would need ancestors in the stored format, which was not
-attempted for a case of three faults. `test_standby_needs_fewer_round_trips_than_it_has_missed_versions` is expected to fail.
+**What failed:** Passing it over for demoted workers too was undone, since it worsened LIMIT-6, where the quarantined worker can be the healthy one.
+The three faults then still cost 70 s. Debug logs showed three causes, one after another:
 
-**Tests:** `test_demoted_worker_cannot_have_its_peer_quarantined`, `test_demoted_worker_does_not_run_while_its_standby_catches_up`
+| Cause | Fix | Maximum lag afterwards, in one run |
+|---|---|---|
+| After each failed step the unreachable worker was ready first, and ran again, every 4.5 s | A replica that fails a step during its quarantine is passed over for any loaded one | The whole cut of 60 s, when passed over from the start |
+| Each manifest named only its parent, so each missed version cost a round trip of 1.5 s | A node names 16 ancestors, which are read together. Older nodes are read one by one | Not run alone |
+| The quarantine of 20 s ended before the standbys' step, which was abandoned for the unreachable worker | No step is abandoned for a worker in the 20 s after its quarantine | LAG |
+
+**Cost:** About 1.4 kB more in each manifest node.
+
+**Tests:** `test_demoted_worker_cannot_have_its_peer_quarantined`, `test_demoted_worker_does_not_run_while_its_standby_catches_up`,
+`test_worker_that_fails_again_in_its_quarantine_yields_to_a_demoted_standby`, `test_standby_needs_fewer_round_trips_than_it_has_missed_versions`,
+`test_standby_is_healthy_only_if_loaded_and_neither_demoted_nor_quarantined`

@@ -9,6 +9,7 @@ from tests.cli.support import (
     run_command,
     write_config,
 )
+from tests.rebuild.support import ObservedPipeline
 
 ORDERS_VIEW = {"totals": "SELECT id, amount FROM erp.orders"}
 
@@ -99,3 +100,17 @@ def test_object_store_credentials_are_tested(tmp_path, create_database):
     assert "FAILED  storage" in wrong.stdout
     assert "credentials in storage.options" in wrong.stdout
     assert "-secret" not in right.stdout + wrong.stdout
+
+
+def test_check_finds_what_run_refuses_at_its_start(tmp_path, create_database):
+    url, settings = create_database(), '[storage]\nlocal_directory = "state"\nurl = '
+    path = write_config(tmp_path, {"old": url}, {"ids": "SELECT id FROM old.orders"}, f'{settings}"data"')
+    with ObservedPipeline(path, worker_count=1) as pipeline:
+        pipeline.wait_for_status("ids", "fresh")
+    write_config(
+        tmp_path, {"erp": url}, ORDERS_VIEW, f'{settings}"empty"\n[monitoring]\nlisten = "127.0.0.1"'
+    )
+    output = run_command("check", path).stdout
+    for expected in ("lacks the objects", "has left the file", "is not an address", "Problems found: 3"):
+        assert expected in output
+    assert not (tmp_path / "empty").exists()

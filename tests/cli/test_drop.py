@@ -1,12 +1,14 @@
+import sqlite3
 import subprocess
 import sys
+from contextlib import closing
 
 import pytest
 
 from crossfeed.config.loader import load_config
 from crossfeed.storage.etcd import EtcdMetadataStore
 from crossfeed.storage.metadata_store import ABSENT
-from crossfeed.storage.pipeline_storage import open_existing_storage
+from crossfeed.storage.pipeline_storage import open_existing_storage, open_storage
 from crossfeed.storage.s3 import S3ObjectStore
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.servers import EtcdCluster, MinioServer
@@ -121,3 +123,15 @@ def test_drop_releases_shards_whose_urls_were_swapped_after_the_stop(tmp_path, c
     result = run_command("drop", write_config(tmp_path, {"east": '", "'.join(urls[::-1])}, views), "--yes")
     assert result.returncode == 0, result.stdout
     assert list(map(list_replication_objects, urls)) == [[], []]
+
+
+def test_caches_are_deleted_before_the_first_write_of_metadata(tmp_path):
+    """The trigger stands for a full disk."""
+    open_storage(load_config(path := write_config(tmp_path, {"east": "unused", "west": "unused"}, VIEWS)))
+    (cache_directory := tmp_path / "data" / "cache" / "gateway").mkdir(parents=True)
+    with closing(sqlite3.connect(tmp_path / "data" / "metadata.sqlite3")) as connection:
+        connection.execute(
+            "CREATE TRIGGER refuse BEFORE INSERT ON entries BEGIN SELECT RAISE(FAIL, 'is full'); END"
+        )
+    assert "is full" in run_command("drop", path, "--yes").stdout
+    assert not cache_directory.exists()

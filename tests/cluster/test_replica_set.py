@@ -1,6 +1,7 @@
 """The coordinator's choice of runners while workers come and go, over real connections."""
 
 import asyncio
+import math
 import time
 from collections import Counter
 
@@ -97,17 +98,7 @@ def test_demoted_worker_gives_up_its_range_and_no_copy_moves():
     asyncio.run(demote_worker())
 
 
-def quarantine_beside_demoted_workers(membership, address):
-    membership.quarantine_worker(address)
-    for worker in membership.workers:
-        if worker.address != address:
-            membership.demote_worker(worker.address)
-
-
-@pytest.mark.parametrize(
-    "exclude_worker",
-    [Membership.demote_worker, Membership.quarantine_worker, quarantine_beside_demoted_workers],
-)
+@pytest.mark.parametrize("exclude_worker", [Membership.demote_worker, Membership.quarantine_worker])
 def test_demoted_worker_does_not_run_while_its_standby_catches_up(exclude_worker):
     async def demote_worker():
         cluster, head = Cluster(range_count=2), ManifestRef(9, "later")
@@ -255,3 +246,28 @@ def test_standby_is_healthy_only_if_loaded_and_neither_demoted_nor_quarantined()
             cluster.membership.end_other_quarantines(runner.worker)
 
     asyncio.run(add_standby())
+
+
+def test_worker_that_fails_again_in_its_quarantine_yields_to_a_demoted_standby():
+    async def fail_steps():
+        cluster, head = Cluster(range_count=1), ManifestRef(9, "later")
+        cluster.replicas.needs_one_range = True
+        await cluster.add_worker()
+        [runner] = await cluster.wait_for_runners(1, {1: 1})
+        cluster.may_load.clear()
+        await cluster.add_worker()
+        cluster.membership.demote_worker((standby := cluster.membership.workers[1]).address)
+        runner.worker.quarantined_until = math.inf
+        assert await cluster.wait_for_runners(1, {1: 2}) == [runner]
+        runner.has_failed_step = True
+        assert await cluster.wait_for_runners(1, {1: 2}) == [runner], "no other replica is loaded"
+        cluster.may_load.set()
+        while not cluster.replicas.has_standby(0):
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(2.1)  # The standby is then too far behind to count as warm.
+        runner.set_head(head)
+        while not (runners := cluster.replicas.find_runners(head)):
+            await asyncio.sleep(0.01)
+        assert runners[0].worker is standby
+
+    asyncio.run(fail_steps())

@@ -38,3 +38,14 @@ def test_causes_reach_other_machines_only_if_allowed(peer, settings, has_details
         server.shutdown()
     assert [item.status for item in responses] == [200 if has_details else 403, 503, 200]
     assert [b"987654" in item.data for item in responses] == [has_details, has_details, False]
+
+
+def test_old_sample_is_not_served():
+    config = SimpleNamespace(monitoring=MonitoringConfig())
+    with MonitoringServer(Address("127.0.0.1", 0)) as server:
+        url = server.start_serving(SimpleNamespace(status=STATUS, config=config, has_recent_sample=False))
+        codes = [
+            urllib3.request("GET", url + path, retries=False).status for path in ("status.json", "metrics")
+        ]
+        server.shutdown()
+    assert codes == [503, 503]

@@ -3,8 +3,10 @@
 import os
 import signal
 import socket
+import sqlite3
 from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing
 
 import pyarrow as pa
 import pytest
@@ -328,3 +330,24 @@ def test_writes_continue_while_each_etcd_member_is_paused(etcd):
             os.kill(member.pid, signal.SIGCONT)
     record.write(record.value + 1)
     assert read_record(metadata, "key", int) == 4
+
+
+@pytest.mark.parametrize("text", [b"amount * 77001", b"views/catalog"])
+def test_flipped_bit_in_the_metadata_file_is_an_error(tmp_path, text):
+    SqliteMetadataStore(tmp_path / "original").commit_transaction({}, {"views/catalog": b"amount * 77001"})
+    with closing(sqlite3.connect(tmp_path / "original")) as connection:
+        connection.execute("VACUUM INTO ?", [str(path := tmp_path / "copy")])
+    path.write_bytes(path.read_bytes().replace(text, text[:-1] + bytes([text[-1] ^ 4]), 1))
+    for read_entries in (SqliteMetadataStore.get, SqliteMetadataStore.get_prefix):
+        with pytest.raises(TransientError, match="is corrupt"):
+            read_entries(SqliteMetadataStore(path), "views/catalog")
+
+
+def test_metadata_file_has_records_with_and_without_checksums(tmp_path):
+    reader, writer = (SqliteMetadataStore(tmp_path / "metadata") for _ in range(2))
+    with closing(sqlite3.connect(tmp_path / "metadata", isolation_level=None)) as earlier_release:
+        for key in ("first", "second"):
+            earlier_release.execute("INSERT INTO entries (key, value) VALUES (?, ?)", [key, b"old"])
+            assert reader.get(key).value == b"old"
+            writer.commit_transaction({}, {key: b"new"})
+            assert reader.get(key).value == b"new"

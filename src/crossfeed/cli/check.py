@@ -1,6 +1,7 @@
 """`crossfeed check`: tests each prerequisite on its own, so that one problem does not hide others."""
 
 import os
+import shutil
 import tempfile
 import textwrap
 from collections.abc import Iterable, Iterator, Sequence
@@ -9,10 +10,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from crossfeed.cli.explain import describe_origin, read_catalog, resolve_definition
+from crossfeed.cli.status import fetch_status
+from crossfeed.cluster.catalog import check_removed_shards
 from crossfeed.cluster.network import Network
 from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
 from crossfeed.config.pipeline import Config
 from crossfeed.export.location import TableLocation
+from crossfeed.model.addresses import parse_address
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import (
     CONFIG_ERROR_EXIT_CODE,
@@ -28,6 +32,7 @@ from crossfeed.serving.sql.postgres.programs import locate_programs
 from crossfeed.serving.sql.postgres.server import PostgresServer
 from crossfeed.serving.wire.startup import Authenticator
 from crossfeed.storage.export_record import read_export_records
+from crossfeed.storage.marker import check_marker
 from crossfeed.storage.pipeline_storage import (
     PipelineStorage,
     create_pipeline_id,
@@ -80,7 +85,17 @@ def check_pipeline(config: Config) -> list[CheckResult]:
         metadata_result.detail += f", pipeline {storage.pipeline_id}" if storage else ", no pipeline yet"
     _add_default_hint(metadata_result, "Check metadata.urls, and that a majority of etcd's members run.")
     pipeline_id = storage.pipeline_id if storage else create_pipeline_id()
-    results = [_check_storage(config, pipeline_id), metadata_result, _check_settings(config, pipeline_id)]
+    storage_result = _check_storage(config, pipeline_id)
+    if storage and catalog.definitions and not storage_result.errors:
+        with storage_result.collect_error():
+            check_marker(storage, adds_marker=False)
+        with metadata_result.collect_error():
+            _check_removed_shards(config, storage)
+    results = [storage_result, metadata_result, _check_settings(config, pipeline_id)]
+    if config.monitoring.listen is not None:
+        results.append(CheckResult("monitoring.listen"))
+        with results[-1].collect_error():
+            parse_address(config.monitoring.listen)
     results.append(_check_postgres(config))
     results += _SourceChecker(config, pipeline_id, catalog).check_all()
     results += (_check_export(config, name, storage) for name in config.exports if not metadata_result.errors)
@@ -130,6 +145,15 @@ def _check_storage(config: Config, pipeline_id: str) -> CheckResult:
     return result
 
 
+def _check_removed_shards(config: Config, storage: PipelineStorage) -> None:
+    """A running pipeline accepts the file, and releases the shard."""
+    try:
+        check_removed_shards(config, storage)
+    except ConfigError:
+        if not fetch_status(storage).is_running:
+            raise
+
+
 def _check_export(config: Config, view_name: str, storage: PipelineStorage | None) -> CheckResult:
     export = config.exports[view_name]
     result = CheckResult(f"export of {view_name}", export.url)
@@ -151,6 +175,8 @@ def _check_directory(path: Path, key: str) -> None:
         raise ConfigError(f"{existing} is not a directory", hint)
     if not os.access(existing, os.R_OK | os.W_OK | os.X_OK):
         raise ConfigError(f"the directory {existing} is not writable", hint)
+    if (usage := shutil.disk_usage(existing)).total and not usage.free:
+        raise ConfigError(f"the disk of {existing} is full", "Free some space on it.")
 
 
 def _check_settings(config: Config, pipeline_id: str) -> CheckResult:

@@ -87,6 +87,8 @@ def drop_stored_state(
             f"This removes view {view_name!r}, and releases the sources that no other view reads."
         )
     _check_stopped(config, storage)
+    if view_name is None:
+        _delete_caches(config)  # On a full disk, the metadata file needs that space.
     _drop_views(storage, view_name, is_permanent=view_name not in config.views)
     _release_shards(config, storage, _list_unread_shards(storage), abandoned_sources)
     if view_name is None:
@@ -286,15 +288,18 @@ def _delete_pipeline(config: Config, storage: PipelineStorage) -> None:
     _delete_local_files(config)
 
 
-def _delete_local_files(config: Config) -> None:
-    """Delete Crossfeed's own files by name, because the directory may also hold the user's."""
+def _delete_caches(config: Config) -> None:
     directory = config.local_directory
     for path in directory.glob("cache/*"):
         if _CACHE_DIRECTORY_PATTERN.fullmatch(path.name):
             shutil.rmtree(path)
     with suppress(OSError):
         (directory / "cache").rmdir()
-    for path in directory.iterdir():
+
+
+def _delete_local_files(config: Config) -> None:
+    """Delete Crossfeed's own files by name, because the directory may also hold the user's."""
+    for path in config.local_directory.iterdir():
         # With etcd, a metadata file in this directory belongs to another pipeline.
         if _LOCAL_FILE_PATTERN.fullmatch(path.name) and not (config.metadata and "sqlite3" in path.name):
             path.unlink()

@@ -568,7 +568,7 @@ def is_planned_from(catalog: Catalog, config: Config) -> bool:
     return has_same_sql and not any(find_reconfigured_mirrors(config, item) for item in newest.values())
 
 
-def _check_removed_shards(config: Config, storage: PipelineStorage) -> None:
+def check_removed_shards(config: Config, storage: PipelineStorage) -> None:
     """URLs are not stored, so no capture could release the slot of a shard that has left the file."""
     applied = read_catalog(storage.metadata).applied
     for (name, shard), record in read_capture_records(storage.metadata).items():
@@ -590,7 +590,7 @@ def store_catalog(config: Config, storage: PipelineStorage) -> str:
         catalog = reconcile_catalog(config, storage.pipeline_id, read_view_snapshot(storage.metadata))
         return replace(catalog, applied=accept_request(catalog.applied, request))
 
-    _check_removed_shards(config, storage)
+    check_removed_shards(config, storage)
     earlier_request_revision = read_request_state(storage.metadata).request_revision
     OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, reconcile)
     finish_request(storage.metadata, earlier_request_revision, None)

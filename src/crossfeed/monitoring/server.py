@@ -111,7 +111,7 @@ class _RequestHandler(BaseHTTPRequestHandler):
         match path:
             case "/" | "/status.json" if not self._may_read_details():
                 return HTTPStatus.FORBIDDEN, _TEXT, f"{_DETAILS_HINT}\n".encode()
-            case "/" | "/health/fresh" if not monitor.has_recent_sample:
+            case "/" | "/status.json" | "/metrics" | "/health/fresh" if not monitor.has_recent_sample:
                 return _create_health_response(["the coordinator has taken no recent sample"])
             case "/":
                 page = render_page(monitor.config, status, monitor.history, monitor.definitions)

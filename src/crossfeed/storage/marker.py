@@ -26,8 +26,8 @@ class StorageMismatchError(TransientError):
     """The object store does not belong to the metadata store."""
 
 
-def check_marker(storage: PipelineStorage) -> None:
-    """Raise `StorageMismatchError` unless `storage.objects` is the pipeline's store. Add a missing marker."""
+def check_marker(storage: PipelineStorage, adds_marker: bool = True) -> None:
+    """Raise `StorageMismatchError` unless `storage.objects` is the pipeline's store."""
     if _has_object(storage.objects, MARKER_NAME):
         return
     names = _list_head_manifests(storage.metadata) or list(_iterate_last_capture_objects(storage.metadata))
@@ -37,7 +37,8 @@ def check_marker(storage: PipelineStorage) -> None:
             "Mount the volume, or restore storage.url and storage.options. If the objects are lost, run "
             "`crossfeed drop`, after which the next start reads the sources again.",
         )
-    storage.objects.put(MARKER_NAME, storage.metadata_location.encode())
+    if adds_marker:
+        storage.objects.put(MARKER_NAME, storage.metadata_location.encode())
 
 
 def list_lost_pipelines(config: Config) -> list[str]:

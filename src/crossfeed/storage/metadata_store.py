@@ -2,8 +2,9 @@
 
 import sqlite3
 import threading
+import zlib
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, TypeVar
@@ -88,8 +89,15 @@ class MetadataStore(ABC):
         self.commit_transaction({}, {key: None})
 
 
+def _compute_checksum(key: str, value: bytes) -> int:
+    return zlib.crc32(value, zlib.crc32(key.encode()))
+
+
 class SqliteMetadataStore(MetadataStore):
-    """A SQLite file that the processes of one machine share."""
+    """A SQLite file that the processes of one machine share.
+
+    SQLite has no checksums, so the first write adds a column for them. Earlier releases leave that NULL.
+    """
 
     def __init__(self, path: Path) -> None:
         super().__init__()
@@ -104,6 +112,8 @@ class SqliteMetadataStore(MetadataStore):
                 "CREATE TABLE IF NOT EXISTS entries"
                 " (revision INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT NOT NULL UNIQUE, value BLOB NOT NULL)"
             )
+            if connection.execute("PRAGMA integrity_check").fetchall() != [("ok",)]:
+                raise self._build_corruption_error("its index")
         sync_directory(path.parent)
 
     @contextmanager
@@ -115,20 +125,33 @@ class SqliteMetadataStore(MetadataStore):
         except sqlite3.Error as error:
             raise TransientError(f"cannot use the metadata file {self._path}: {error}") from error
 
+    def _build_corruption_error(self, subject: str) -> TransientError:
+        return TransientError(
+            f"the metadata file {self._path} is corrupt, in {subject}",
+            f"Stop the pipeline, delete {self._path.name}*, and run `crossfeed drop`. The next start reads "
+            "the sources again.",
+        )
+
+    def _verify_rows(self, rows: Iterable[tuple[Any, ...]]) -> dict[str, Entry]:
+        entries = {}
+        for revision, key, value, *checksum in rows:
+            if checksum not in ([], [None], [_compute_checksum(key, value)]):
+                raise self._build_corruption_error(f"the record {key!r}")
+            entries[key] = Entry(value, revision)
+        return entries
+
     def get(self, key: str) -> Entry | None:
         with self._use_connection() as connection:
-            rows = connection.execute("SELECT value, revision FROM entries WHERE key = ?", [key]).fetchall()
-        return Entry(*rows[0]) if rows else None
+            rows = connection.execute("SELECT * FROM entries WHERE key = ?", [key]).fetchall()
+        return self._verify_rows(rows).get(key)
 
     def get_changes(self, prefix: str, after_revision: int) -> tuple[dict[str, Entry], int]:
         matches, bounds = "FROM entries WHERE key >= ? AND key < ?", [prefix, prefix + "\U0010ffff"]
         with self._use_connection() as connection:
             connection.execute("BEGIN")
             [(key_count,)] = connection.execute(f"SELECT count(*) {matches}", bounds)
-            rows = connection.execute(
-                f"SELECT key, value, revision {matches} AND revision > ?", [*bounds, after_revision]
-            )
-            return {key: Entry(*entry) for key, *entry in rows}, key_count
+            rows = connection.execute(f"SELECT * {matches} AND revision > ?", [*bounds, after_revision])
+            return self._verify_rows(rows.fetchall()), key_count
 
     def commit_transaction(
         self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]
@@ -140,10 +163,14 @@ class SqliteMetadataStore(MetadataStore):
                 rows = connection.execute("SELECT revision FROM entries WHERE key = ?", [key]).fetchall()
                 if (rows[0][0] if rows else ABSENT) != expected_revision:
                     return None
+            if ("checksum",) not in connection.execute(
+                "SELECT name FROM pragma_table_info('entries')"
+            ).fetchall():
+                connection.execute("ALTER TABLE entries ADD COLUMN checksum INTEGER")
             for key, value in writes.items():
                 if value is None:
                     connection.execute("DELETE FROM entries WHERE key = ?", [key])
                 else:
-                    sql = "INSERT OR REPLACE INTO entries (key, value) VALUES (?, ?) RETURNING revision"
-                    [(revisions[key],)] = connection.execute(sql, [key, value])
+                    sql = "INSERT OR REPLACE INTO entries VALUES (NULL, ?, ?, ?) RETURNING revision"
+                    [(revisions[key],)] = connection.execute(sql, [key, value, _compute_checksum(key, value)])
         return revisions

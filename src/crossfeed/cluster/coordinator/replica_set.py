@@ -54,6 +54,8 @@ class ReplicaState:
         has_failed_step: It may be in the middle of a step, and must be synchronized.
         failure_count: How many of its synchronizations have failed.
         sync_started_at: Set while a synchronization is running.
+        was_quarantined: Its worker was, when it was last chosen to run.
+        excluded_until: The end of the quarantine in which it has failed a step.
     """
 
     worker: Worker
@@ -66,6 +68,8 @@ class ReplicaState:
     failure_count: int = 0
     sync_started_at: float | None = None
     sync_task: asyncio.Task[None] | None = None
+    was_quarantined: bool = False
+    excluded_until: float = 0.0
 
     @property
     def standby_sync_interval(self) -> float:
@@ -82,6 +86,10 @@ class ReplicaState:
             return now - self.current_at >= interval
         phase = self.replica_id.range_index / _SYNC_PHASE_COUNT
         return int(now / interval + phase) > int(self.current_at / interval + phase)
+
+    def is_excluded(self) -> bool:
+        """An unreachable worker is ready first after each failure, so slower standbys would never run."""
+        return self.worker.is_quarantined and time.monotonic() <= self.excluded_until
 
     def is_cold(self) -> bool:
         """Return whether a synchronization has to load all rows of the range."""
@@ -151,6 +159,8 @@ class ReplicaSet:
         if is_switching or len(ready) < len(runners):
             return None
         self._has_had_runners = True
+        for runner in ready:
+            runner.was_quarantined = runner.worker.is_quarantined
         return ready
 
     def has_standby(self, range_index: int) -> bool:
@@ -245,6 +255,8 @@ class ReplicaSet:
         primary = states[placed[0]] if placed and placed[0].is_connected else None
         is_primary_ready = primary is not None and primary.is_ready(head)
         for state in list(states.values()):
+            if state.has_failed_step and state.was_quarantined:
+                state.excluded_until = state.worker.quarantined_until
             is_cold = state.is_cold()
             is_redundant = state.worker not in placed and (is_primary_ready or (is_cold and bool(placed)))
             is_due = not is_primary_ready or state.is_sync_due()
@@ -259,9 +271,8 @@ class ReplicaSet:
 
         if primary and primary.is_warm(head, self._committed_at, _MAX_WAIT_FOR_PRIMARY):
             return primary if is_primary_ready else None
-        # A step on a quarantined worker would probably fail, after which all runners must synchronize again.
         loaded = [state for state in states.values() if state.head is not None]
-        usable = [state for state in loaded if not state.worker.is_quarantined] or loaded
+        usable = [state for state in loaded if not state.is_excluded()] or loaded
         ready = [state for state in usable if state.is_ready(head)]
         healthy = self._select_healthy(states)
         if any(state.is_catching_up(_MAX_WAIT_AFTER_DEMOTION) for state in healthy):
