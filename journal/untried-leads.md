@@ -5,8 +5,7 @@ From the independent testers and the developers. Each is a suspicion from readin
 - **Views.** With 13 ranges on saturated cores, workers were reported silent and the lag reached 123 s. On two cores with 3,000 changes a second,
   13 workers had no such report and a lag below 1 s. A load beyond their capacity was not tried. Nor was a cut link during a split backfill step.
 - **MongoDB.** On 8.2, a shard that is both added and removed during one outage.
-- **Cluster.** A new coordinator prefetches 64 of 500 segment headers. A new view's
-  scan may delay other views' repair of that table.
+- **Cluster.** A new coordinator prefetches 64 of 500 segment headers.
   A worker may be demoted when all are slow. Cuts among more than three workers.
 - **Verify.** It once ran out of memory on eight float sums of 15M rows.
   A second `verify` during a repair says "no published version". Rewritten rows of keyless tables, and unreferenced rows of pre-filters.

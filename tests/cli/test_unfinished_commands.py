@@ -2,7 +2,10 @@
 
 import pytest
 
+from crossfeed.config.loader import load_config
 from crossfeed.storage.etcd import EtcdMetadataStore
+from crossfeed.storage.marker import check_marker
+from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import PIPELINE_KEY
 from crossfeed.testbed.servers import EtcdCluster, MinioServer, PostgresServer
 from tests.cli.support import (
@@ -73,3 +76,22 @@ def test_drop_releases_a_pipeline_whose_metadata_is_lost(tmp_path, create_databa
         assert "Dropped pipeline" in pipeline.run_command("drop", "--yes")
         assert list_replication_objects(url) == []
         assert "Nothing to drop" in pipeline.run_command("drop", "--yes")
+
+
+@pytest.mark.parametrize("options", [[], ["--abandon-source", "down"]])
+def test_drop_of_a_lost_pipeline_releases_the_reachable_sources_first(tmp_path, create_database, options):
+    with PostgresServer(tmp_path / "down") as server:
+        urls = {"down": server.url, "east": create_database()}
+        path = write_config(tmp_path, urls, {"ids": "SELECT id FROM east.orders"})
+        check_marker(storage := open_storage(load_config(path)))
+        for name, url in urls.items():
+            slot_name = f"crossfeed_{storage.pipeline_id}_{name}_0"
+            execute_sql(url, f"SELECT pg_create_logical_replication_slot('{slot_name}', 'pgoutput')")
+        storage.metadata.delete(PIPELINE_KEY)
+        server.stop()
+        result = run_command("drop", path, "--yes")
+        assert result.returncode == 1 and "--abandon-source" in result.stdout
+        assert list_replication_objects(urls["east"]) == []
+        server.start()
+        assert "Dropped pipeline" in run_command("drop", path, "--yes", *options).stdout
+        assert bool(list_replication_objects(server.url)) == bool(options)

@@ -1,15 +1,18 @@
+import pytest
 from msgspec.structs import replace
 
 from crossfeed.cluster.capture.backfill import StoredObject
+from crossfeed.cluster.capture.repair_groups import RepairGroups
 from crossfeed.cluster.capture.retention import (
     BackfillRequest,
     add_backfills,
     assign_next_writer,
+    list_tables_being_scanned,
     list_unfinished_reads,
 )
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import Column, TableSchema
-from crossfeed.storage.records import CaptureRecord, ShardId
+from crossfeed.storage.records import CaptureRecord, Catalog, ShardId, TableGap, ViewRecord, ViewSnapshot
 from crossfeed.storage.segments import Stream
 
 TABLE = TableSchema("db", "orders", tuple(Column(name, "BIGINT") for name in ("id", "x", "y")), ("id",))
@@ -40,3 +43,33 @@ def test_repairs_share_a_read_of_the_columns_that_are_still_needed():
     assert (read.table, read.builds) == (TABLE, (1, 2))
     [read] = list_unfinished_reads(record.backfills, requests[1:])
     assert (read.table, read.builds) == (requests[1].table, (2,))
+
+
+@pytest.mark.parametrize(("gap_offset", "expected"), [(5, {"orders"}), (6, set())])
+def test_scan_from_before_a_gap_delays_no_other_backfill(gap_offset, expected):
+    record = replace(
+        start_backfills(BackfillRequest(2, TABLE)), table_gaps={"orders": TableGap((1, gap_offset), "")}
+    )
+    assert list_tables_being_scanned(record) == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a connector ends all backfills of a table together"
+)
+def test_repair_without_a_gap_does_not_wait_for_a_running_scan():
+    record = start_backfills(BackfillRequest(2, TABLE), BackfillRequest(1, TABLE, 1, is_scanned=False))
+    assert not list_tables_being_scanned(record)
+
+
+@pytest.mark.parametrize("repair_number", [0, 1])
+def test_new_build_reads_a_table_after_the_repair_of_a_published_view(repair_number):
+    def select_requests(record):
+        return RepairGroups(ShardId("db", 0)).select_complete([repair, new], views, record, 0.0)
+
+    views = ViewSnapshot(Catalog(), {1: ViewRecord("published", 1, 1, None, version=1)})
+    repair, new = BackfillRequest(1, TABLE, 1), BackfillRequest(2, TABLE, repair_number)
+    record = start_backfills(repair)
+    assert select_requests(start_backfills()) == select_requests(record) == [repair]
+    finished = replace(record.backfills[0], chunk_count=0, exact_from=(1, 6))
+    assert select_requests(replace(record, backfills=(finished,))) == [repair, new]
+    assert (new in select_requests(start_backfills(new))) == (repair_number == 0), "a started scan must end"

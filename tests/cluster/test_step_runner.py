@@ -28,7 +28,9 @@ from crossfeed.model.errors import TransientError
 from crossfeed.storage.manifest import ManifestRef
 
 
-async def run_on_workers(busy_times, store_wait_seconds=0.0, has_standby=lambda range_index: True):
+async def run_on_workers(
+    busy_times, store_wait_seconds=0.0, has_standby=lambda range_index: True, is_fallback=False
+):
     """Run a step on workers that finish only after they have twice been asked for their `busy_times`."""
     queries = []
 
@@ -48,7 +50,15 @@ async def run_on_workers(busy_times, store_wait_seconds=0.0, has_standby=lambda 
         replica_id, head = ReplicaId(1, len(busy_times), index), ManifestRef()
         requests.append(RunStep(replica_id, Attempt(1, 1), 0, head, head, {}, Step(1, False, True), []))
     stragglers = StragglerDetector(Membership(1, 1, 0.0))
-    return [done.next_row_id for done in await run_step(workers, requests, 0.05, has_standby, stragglers)]
+    step = run_step(workers, requests, 0.05, has_standby, stragglers, fallback_workers=workers * is_fallback)
+    return [done.next_row_id for done in await step]
+
+
+def test_fallback_worker_has_a_longer_timeout(monkeypatch):
+    assert asyncio.run(run_on_workers([0.1, 9.0], is_fallback=True)) == [0, 1]
+    monkeypatch.setattr("crossfeed.cluster.coordinator.step_runner._FALLBACK_TIMEOUT", 0.0)
+    with pytest.raises(SlowWorkerError):
+        asyncio.run(run_on_workers([0.1, 9.0], is_fallback=True))
 
 
 @pytest.mark.parametrize("busy_times", [[0.1, 9.0, 0.2], [0.1, 9.0]])

@@ -1,5 +1,6 @@
 """One suite for both object stores, and one for both metadata stores."""
 
+import errno
 import os
 import signal
 import socket
@@ -12,7 +13,7 @@ import pyarrow as pa
 import pytest
 import urllib3
 
-from crossfeed.model.errors import FencedError, TransientError
+from crossfeed.model.errors import FencedError, TransientError, UnreadableObjectError
 from crossfeed.storage.encoding import ObjectBuilder, encode_header, read_header, read_table
 from crossfeed.storage.etcd import EtcdMetadataStore
 from crossfeed.storage.fencing import FencedMetadataStore
@@ -351,3 +352,14 @@ def test_metadata_file_has_records_with_and_without_checksums(tmp_path):
             assert reader.get(key).value == b"old"
             writer.commit_transaction({}, {key: b"new"})
             assert reader.get(key).value == b"new"
+
+
+@pytest.mark.parametrize("code", [errno.EIO, errno.EMFILE])
+def test_only_an_io_error_makes_a_local_object_unreadable(tmp_path, monkeypatch, code):
+    def fail_to_open(*arguments):
+        raise OSError(code, os.strerror(code))
+
+    with monkeypatch.context() as patch, pytest.raises(TransientError) as raised:
+        patch.setattr("pathlib.Path.open", fail_to_open)
+        LocalObjectStore(tmp_path).get("object")
+    assert isinstance(raised.value, UnreadableObjectError) == (code == errno.EIO)

@@ -32,9 +32,14 @@ from crossfeed.storage.definition_records import (
 )
 from crossfeed.storage.export_record import EXPORT_RECORD_PREFIX
 from crossfeed.storage.file_lock import acquire_file_lock
-from crossfeed.storage.marker import list_lost_pipelines
+from crossfeed.storage.marker import has_object, list_lost_pipelines
 from crossfeed.storage.owned_record import OwnedRecord, read_record
-from crossfeed.storage.pipeline_storage import PipelineStorage, open_buckets, open_existing_storage
+from crossfeed.storage.pipeline_storage import (
+    PipelineStorage,
+    open_buckets,
+    open_existing_storage,
+    open_pipeline_objects,
+)
 from crossfeed.storage.records import (
     CAPTURE_RECORD_PREFIX,
     CATALOG_KEY,
@@ -49,6 +54,7 @@ from crossfeed.storage.records import (
 from crossfeed.storage.serving_records import SERVING_PREFIX
 
 _LEASE_PREFIX = "leases/"
+_STARTED_DROP_NAME = "drop-started"  # Identifies a lost pipeline once its reachable slots are gone.
 # Another pipeline's metadata.prefix may be below this one's, so only these keys are deleted.
 _KEY_PREFIXES = (
     "views/",
@@ -120,8 +126,16 @@ def _try_drop_lost_pipelines(
         abandoned_ids = [
             item for item in shard_ids if _is_abandoned(config, catalog, item, abandoned_sources)
         ]
-        sources = [catalog.create_source(item) for item in shard_ids if item not in abandoned_ids]
-        if not any(source.list_shards_with_logs() for source in sources):
+        sources, failures, has_slot = [], [], False
+        for source in (catalog.create_source(item) for item in shard_ids if item not in abandoned_ids):
+            try:
+                has_slot |= bool(source.list_shards_with_logs())
+                sources.append(source)
+            except CrossfeedError as error:
+                failures.append(error.message)
+        objects = open_pipeline_objects(config.storage, pipeline_id)
+        if not (has_slot or has_object(objects, _STARTED_DROP_NAME)):
+            _raise_release_failures(failures)
             continue
         confirm_removal(
             f"The metadata store has lost pipeline {pipeline_id}. This removes its objects in "
@@ -129,9 +143,12 @@ def _try_drop_lost_pipelines(
         )
         if not has_dropped:
             acquire_file_lock(config.local_directory / "run.lock", "`crossfeed run`")
+        with suppress(TransientError):  # A full disk must not keep the slots.
+            objects.put(_STARTED_DROP_NAME, b"1")
         for source in sources:
             source.drop()
             drop_logs(source, lambda shard_id: True)
+        _raise_release_failures(failures)
         for shard_id in abandoned_ids:
             _print_abandoned_shard(pipeline_id, shard_id)
         _delete_objects(config, pipeline_id)
@@ -223,6 +240,10 @@ def _release_shards(
                 continue
             _print_abandoned_shard(storage.pipeline_id, shard_id)
         _clear_capture_record(storage, shard_id)
+    _raise_release_failures(failures)
+
+
+def _raise_release_failures(failures: Sequence[str]) -> None:
     if failures:
         raise TransientError(
             "these sources may still hold a replication slot:\n  " + "\n  ".join(failures),

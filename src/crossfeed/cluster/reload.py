@@ -37,11 +37,13 @@ class ConfigWatcher:
         file_config: The contents of this process's file, as last accepted.
         config: `file_config` with the applied definitions, once it has been given any.
         file_definitions: Those in the file when it was last read. `file_config` may keep earlier sections.
+        handle_change: Is called with each new `config`.
     """
 
     def __init__(self, path: Path) -> None:
         self.path = path
         self._is_supervised = bool(os.environ.get(SUPERVISED_VARIABLE))
+        self.handle_change: Callable[[Config], None] = lambda config: None
         self._may_start = threading.Event()
         self._lock = threading.RLock()
         self._applied: AppliedDefinitions | None = None
@@ -109,6 +111,7 @@ class ConfigWatcher:
         with self._lock:
             self.file_config, applied = file_config, self._applied
             self.config = merge_definitions(file_config, applied.definitions) if applied else file_config
+            self.handle_change(self.config)
 
     def adopt_definitions(self, applied: AppliedDefinitions | None) -> Config:
         """Follow the catalog's `applied` definitions, and return `config`."""

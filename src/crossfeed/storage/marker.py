@@ -28,10 +28,10 @@ class StorageMismatchError(TransientError):
 
 def check_marker(storage: PipelineStorage, adds_marker: bool = True) -> None:
     """Raise `StorageMismatchError` unless `storage.objects` is the pipeline's store."""
-    if _has_object(storage.objects, MARKER_NAME):
+    if has_object(storage.objects, MARKER_NAME):
         return
     names = _list_head_manifests(storage.metadata) or list(_iterate_last_capture_objects(storage.metadata))
-    if names and not any(_has_object(storage.objects, name) for name in names):
+    if names and not any(has_object(storage.objects, name) for name in names):
         raise StorageMismatchError(
             f"storage.url lacks the objects of pipeline {storage.pipeline_id}, such as {names[0]}",
             "Mount the volume, or restore storage.url and storage.options. If the objects are lost, run "
@@ -47,12 +47,12 @@ def list_lost_pipelines(config: Config) -> list[str]:
     def has_own_marker(pipeline_id: str) -> bool:
         store = open_pipeline_objects(config.storage, pipeline_id)
         location = format_metadata_location(config).encode()
-        return _has_object(store, MARKER_NAME) and store.get(MARKER_NAME) == location
+        return has_object(store, MARKER_NAME) and store.get(MARKER_NAME) == location
 
     return [] if has_pipeline(config) else list(filter(has_own_marker, list_pipeline_ids(config.storage)))
 
 
-def _has_object(store: ObjectStore, name: str) -> bool:
+def has_object(store: ObjectStore, name: str) -> bool:
     try:
         store.get(name, 0, 1)
     except ObjectNotFoundError:

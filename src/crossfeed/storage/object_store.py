@@ -1,5 +1,6 @@
 """The interface to immutable objects, and its local implementation."""
 
+import errno
 import math
 import os
 import time
@@ -99,6 +100,8 @@ class LocalObjectStore(ObjectStore):
             if isinstance(error, FileNotFoundError):
                 raise ObjectNotFoundError(message, name) from error
             self._last_failure_at = time.monotonic()
+            if action == "read" and error.errno == errno.EIO:  # A bad sector, or a file system's checksum.
+                raise UnreadableObjectError(message, name) from error
             raise TransientError(message) from error
 
     def put(self, name: str, data: bytes) -> None:

@@ -1,4 +1,7 @@
-"""Delays a table's comparison until the other builds that need it have asked too, so that one serves all."""
+"""Delays a table's comparison until the other builds that need it have asked too, so that one serves all.
+
+All backfills of a table end together. So a new build reads a table only after the published views have.
+"""
 
 from collections.abc import Iterator, Sequence
 
@@ -14,15 +17,34 @@ class RepairGroups:
     def __init__(self, shard_id: ShardId) -> None:
         self._shard_id = shard_id
         self._requested_at: dict[BackfillRequest, float] = {}
+        self._expected_at: dict[str, float] = {}
 
     def select_complete(
         self, requests: Sequence[BackfillRequest], views: ViewSnapshot, record: CaptureRecord, now: float
     ) -> list[BackfillRequest]:
-        """Return `requests` without the repairs that wait for another build's."""
+        """Return `requests` without those that wait for another build's repair."""
         self._requested_at = {
             item: self._requested_at.get(item, now) for item in requests if item.repair_number
         }
-        expected = set(self._list_expected_repairs(views, record)) if self._requested_at else set()
+        expected = set(self._list_expected_repairs(views, record)) if requests else set()
+        self._expected_at = {
+            name: self._expected_at.get(name, now) for name, is_published in expected if is_published
+        }
+        stale_names = {name for name, since in self._expected_at.items() if now - since <= _MAX_DELAY}
+        exact = [item for item in record.backfills if item.exact_from is not None]
+        stale_names |= {
+            item.table.name
+            for item in requests
+            if views.is_published(item.build) and not any(map(item.is_served_by, exact))
+        }
+        durable = [item for item in record.backfills if item.is_stored or item.is_resumable]
+        requests = [
+            item
+            for item in requests
+            if views.is_published(item.build)
+            or item.table.name not in stale_names
+            or any(map(item.is_served_by, durable))
+        ]
         return [
             item
             for item in requests

@@ -129,6 +129,19 @@ def list_unfinished_reads(
     return sorted(reads, key=lambda item: (not item.repair_number, item.is_resumable))
 
 
+def list_tables_being_scanned(record: CaptureRecord) -> set[str]:
+    """Return the tables whose backfills cannot end, since the connector ends all of a table's together."""
+    return {
+        item.table.name for item in record.backfills if not (item.is_stored or _precedes_gap(item, record))
+    }
+
+
+def _precedes_gap(backfill: Backfill, record: CaptureRecord) -> bool:
+    """The builds of such a scan repair its table, and never replay the log from the scan's start."""
+    gap = record.table_gaps.get(backfill.table.name)
+    return backfill.is_resumable and gap is not None and backfill.start.position.log_offset < gap.offset
+
+
 def list_tables_being_copied(record: CaptureRecord, views: ViewSnapshot, shard_id: ShardId) -> set[str]:
     """Return the tables whose backfill cannot end, since a donor's rows will come from a later position."""
     return {
@@ -138,6 +151,7 @@ def list_tables_being_copied(record: CaptureRecord, views: ViewSnapshot, shard_i
         if mirror.name in views.list_uncopied_mirrors(definition)
         and (backfill := record.find_backfill(definition.build, mirror.table.name))
         and backfill.exact_from is None
+        and not _precedes_gap(backfill, record)
     }
 
 

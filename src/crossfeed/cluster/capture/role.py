@@ -5,7 +5,7 @@ import logging
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
 from msgspec.structs import replace
@@ -86,6 +86,10 @@ def _has_shard(config: Config, shard_id: ShardId) -> bool:
     return 0 <= shard_id.shard < len(urls) and urls[shard_id.shard] != UNKNOWN_URL
 
 
+def _get_url(config: Config, shard_id: ShardId) -> str:
+    return config.sources[shard_id.source].urls[shard_id.shard]
+
+
 class _ActiveCapture:
     """Runs sessions, one after another. Returns once the shard is neither configured nor read by a view."""
 
@@ -100,6 +104,7 @@ class _ActiveCapture:
         lookups: LookupService,
         heads: HeadService,
         request_views: Callable[[ReadViews], ViewsRead],
+        earlier_configs: Sequence[Config],
     ) -> None:
         self._node = node
         self._watcher = watcher
@@ -109,8 +114,6 @@ class _ActiveCapture:
         self._totals = totals
         self._lookups = lookups
         self._heads = heads
-        self._config = self._seen_config = node.config
-        self._source = self._last_opened_source = self._create_source()
         self._suspensions = Suspensions()
         self._repair_groups = RepairGroups(shard_id)
         self._gap_backoff = Backoff(*_GAP_BACKOFF_DELAYS)
@@ -129,6 +132,14 @@ class _ActiveCapture:
             CaptureRecord,
             lambda stored: replace(stored, writer=stored.writer + 1) if stored else empty,
         )
+        # The log may have to be released, with the newest credentials for its URL.
+        matching = [
+            item
+            for item in earlier_configs
+            if not is_url_edited(_get_url(item, shard_id), self._record.value)
+        ]
+        self._config = self._seen_config = matching[-1] if matching else node.config
+        self._source = self._last_opened_source = self._create_source()
         self._view_follower = ViewFollower(node.storage.metadata, shard_id, request_views)
         self._views = self._view_follower.views
 
@@ -199,7 +210,7 @@ class _ActiveCapture:
             self._gap_backoff.reset()
         if not _has_shard(config, self._shard_id) or config.sources[name] == self._config.sources[name]:
             return False
-        if self._is_renumbered(config.sources[name].urls[self._shard_id.shard]):
+        if self._is_renumbered(_get_url(config, self._shard_id)):
             return False
         self._config = config
         self._source = self._create_source()
@@ -479,6 +490,17 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
     lookups, heads = LookupService(totals.meter), HeadService()
     recent_segments: deque[tuple[str, Segment]] = deque(maxlen=_RESENT_HEADER_COUNT)
 
+    earlier_configs = [node.config]  # The last with each of the shard's URLs, oldest first.
+
+    def remember_config(config: Config) -> None:
+        nonlocal earlier_configs
+        if _has_shard(config, shard_id):
+            url = _get_url(config, shard_id)
+            earlier_configs = [*(item for item in earlier_configs if _get_url(item, shard_id) != url), config]
+
+    watcher.handle_change = remember_config
+    remember_config(watcher.config)
+
     def create_hello() -> CaptureReport | None:
         """A new coordinator would otherwise read the header of every segment since the last version."""
         report = last_report
@@ -528,7 +550,16 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
             handover = asyncio.run_coroutine_threadsafe(hand_over_if_partitioned(lease), loop)
             try:
                 return _ActiveCapture(
-                    node, watcher, shard_id, lease, send_report, totals, lookups, heads, request_views
+                    node,
+                    watcher,
+                    shard_id,
+                    lease,
+                    send_report,
+                    totals,
+                    lookups,
+                    heads,
+                    request_views,
+                    earlier_configs,
                 ).run()
             except (FencedError, TransientError) as error:
                 _logger.warning("waiting as a standby: %s", error)

@@ -30,6 +30,7 @@ from crossfeed.cluster.capture.retention import (
     add_backfills,
     assign_next_writer,
     list_tables_being_copied,
+    list_tables_being_scanned,
     list_unfinished_reads,
     register_table_events,
     release_consumed,
@@ -268,7 +269,7 @@ class CaptureSession:
         self._waits.set_wait(
             "chunk", "the log to reach the position of a scanned chunk" if is_blocked else None
         )
-        scanning = {item.table.name for item in backfills if not item.is_stored}
+        scanning = list_tables_being_scanned(replace(record, backfills=tuple(backfills)))
         scanning |= list_tables_being_copied(record, views, self._shard_id)
         for table in self.tables:
             is_waiting = [item.table.name == table.name and item.exact_from is None for item in backfills]
@@ -300,8 +301,10 @@ class CaptureSession:
             self._is_closed.wait(_HEAD_PROBE_INTERVAL)
 
     def _run_backfills(self, backfills: Sequence[Backfill]) -> None:
-        """A locked table waits until the others have been read."""
-        locked = self._run_unlocked_backfills(list_unfinished_reads(backfills, self.requests))
+        """Published views go first. A locked table waits until the others have been read."""
+        reads = list_unfinished_reads(backfills, self.requests)
+        reads.sort(key=lambda item: not any(map(self._first_views.is_published, item.builds)))
+        locked = self._run_unlocked_backfills(reads)
         names = ", ".join(backfill.table.label for backfill, _ in locked)
         with self._waits.track(f"another transaction to release its lock on {names}"):
             while locked and not self._is_closed.wait(_LOCK_RETRY_INTERVAL):

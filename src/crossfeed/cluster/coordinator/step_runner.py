@@ -22,6 +22,8 @@ from crossfeed.model.errors import TransientError
 
 _LATE_SECONDS, _LATE_SECONDS_PER_RANGE = 0.7, 0.003
 _MIN_STRAGGLER_TIMEOUT = 5.0
+_FALLBACK_TIMEOUT = 30.0
+"""A worker that was chosen in spite of its demotion is expected to be slow, and so are its standbys."""
 _MIN_BYTES_PER_SECOND = 8 << 20
 _STRAGGLER_FACTOR = 4
 
@@ -67,6 +69,10 @@ async def run_step(
         has_replacement = has_healthy_standby if workers[index] in fallback_workers else has_standby
         return stragglers.is_demoted(workers[index]) and has_replacement(index)
 
+    def may_leave_straggler(index: int) -> bool:
+        is_overdue = workers[index] not in fallback_workers or time.monotonic() > fallback_deadline
+        return is_overdue and has_standby(index)
+
     async def run_range(worker: Worker, index: int) -> StepDone:
         try:
             return await worker.connection.request(requests[index], StepDone)
@@ -87,7 +93,7 @@ async def run_step(
         request = RunGroupStep([(workers[index].address, requests[index]) for index in indexes])
         return (await connection.request(request, GroupStepDone)).results
 
-    groups = list_groups(len(workers))
+    groups, fallback_deadline = list_groups(len(workers)), time.monotonic() + _FALLBACK_TIMEOUT
     # A range sends its lookups over the connection on which its request came.
     if len(groups) == 1 or not may_forward or any(request.lookup_targets for request in requests):
         groups = [range(index, index + 1) for index in range(len(workers))]
@@ -102,7 +108,7 @@ async def run_step(
                 if must_be_replaced(index):
                     raise TransientError(f"the worker at {worker.address} is slow")
             if time.monotonic() >= check_at:
-                await _check_progress(workers, requests, straggler_timeout, has_standby)
+                await _check_progress(workers, requests, straggler_timeout, may_leave_straggler)
                 check_at = time.monotonic() + straggler_timeout
         return [result for results in all_replies.result() for result in results]
     finally:
