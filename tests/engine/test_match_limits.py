@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from crossfeed.engine.tuple_evaluator import TupleEvaluator
 from crossfeed.model.changes import Changes, Operation
 from tests.engine.literal_tables import LiteralTables, count_view_rows
 from tests.engine.local_cluster import LocalCluster
@@ -18,7 +19,7 @@ from tests.engine.test_ties import verify_literal_view
 from tests.planner.catalog import build_table, plan_sql
 
 SEEDS = range(int(os.environ.get("CROSSFEED_TEST_SEED_COUNT", "1")))
-ROW_COUNT = 100
+ROW_COUNT = 500
 COLUMNS = "id BIGINT; lane BIGINT; day BIGINT; price BIGINT"
 ROWS = f"SELECT range, 1, range // 2, range * 7 % 31 FROM range({ROW_COUNT})"
 RATES = "FROM db.r WHERE r.lane = o.lane AND r.day <= o.day"
@@ -89,6 +90,29 @@ def test_key_with_many_matches_stays_in_one_range():
         assert count_view_rows(cluster) == tables.compute_expected_rows(sql) and not cluster.hot_keys
 
 
+@pytest.mark.parametrize("result_count", [0, 1, 2, 15])
+@pytest.mark.parametrize("name", ["maximum", "in"])
+def test_outer_row_with_few_results_is_not_joined_again(name, result_count, monkeypatch):
+    tables = LiteralTables(
+        o=(COLUMNS, 10**6, f"VALUES (1, 1, {result_count}, 0)"),
+        r=(COLUMNS, 100, "SELECT range, 1, range, range FROM range(1, 1000)"),
+    )
+    sql = f"SELECT o.id, {SUBQUERIES[name]} AS x FROM db.o"
+    cluster, tuple_counts, evaluate_tuples = tables.load_view(sql), [], TupleEvaluator.evaluate_tuples
+
+    def count_tuples(evaluator, tuples):
+        tuple_counts.append(len(tuples[0]))
+        return evaluate_tuples(evaluator, tuples)
+
+    monkeypatch.setattr(TupleEvaluator, "evaluate_tuples", count_tuples)
+    [table] = [mirror.table for mirror in cluster.plan.mirrors if mirror.name == "db_r"]
+    for update in ["day = 0 WHERE id = 99", "price = 0 WHERE day < 20", "day = 99 WHERE day < 20"]:
+        rows = tables.database.sql(f"UPDATE db.r SET {update} RETURNING *").to_arrow_table()
+        cluster.apply({("db_r", 0): Changes.from_rows(rows).conform_to(table)})
+        assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
+    assert 0 < max(tuple_counts) <= 20
+
+
 def generate_changes(mirror, random, error_probability):
     """Return upserts and deletes. Some batches write every row, which corrects all earlier errors."""
     ids = random.sample(range(30), random.choice([1, 1, 2, 4, 10, 30]))
@@ -107,6 +131,7 @@ def generate_changes(mirror, random, error_probability):
 def test_rows_and_blocking_equal_those_without_the_limit(seed, name, monkeypatch):
     random = Random(f"{name} {seed}")
     monkeypatch.setattr("crossfeed.engine.relation._MAX_BATCH_PAIR_COUNT", random.choice([200, 10**6]))
+    monkeypatch.setattr("crossfeed.engine.limited_join._MAX_EXCESS_RESULT_COUNT", random.choice([1, 3]))
     tables = [build_table(label, COLUMNS, random.choice([100, 10**9, 10**9])) for label in ("db.o", "db.r")]
     tables = [replace(table, fallible_columns=frozenset(["lane", "day", "price"])) for table in tables]
     plan = plan_sql(f"SELECT o.id, {SUBQUERIES[name]} AS x FROM db.o", tables)
@@ -130,7 +155,8 @@ def test_rows_and_blocking_equal_those_without_the_limit(seed, name, monkeypatch
 
 @pytest.mark.parametrize("column", ["d", "f", "u", "span", "name"])
 @pytest.mark.parametrize("seed", SEEDS)
-def test_order_of_each_type_is_exact_over_partial_mirrors(seed, column):
+def test_order_of_each_type_is_exact_over_partial_mirrors(seed, column, monkeypatch):
+    monkeypatch.setattr("crossfeed.engine.limited_join._MAX_EXCESS_RESULT_COUNT", 1)
     sql = f"""SELECT a.id, (
         SELECT b.id FROM db.t1 b WHERE b.n = a.n AND b.raw >= a.raw
         ORDER BY b.{column} DESC, b.k > 0, b.id LIMIT 1

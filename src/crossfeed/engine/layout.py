@@ -231,4 +231,6 @@ def _build_lineage_layout(stage: Stage, layouts: Mapping[str, RelationLayout]) -
     if not is_selective and all(output.expression.is_column for output in partition_key):
         return None
     row_ids = [Column("", "BIGINT")] * _count_keys(stage, list_conditional_inputs(stage), layouts)
-    return build_layout([*row_ids, *(item.column for item in partition_key)], layouts[stage.name].key_count)
+    truncation_flags = [Column("", "BOOLEAN")] if stage.match_limit else []
+    columns = [*row_ids, *(item.column for item in partition_key), *truncation_flags]
+    return build_layout(columns, layouts[stage.name].key_count)

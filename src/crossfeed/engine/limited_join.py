@@ -4,9 +4,11 @@ Invariant: for each left row, the lineage has a *prefix* of its results in `Matc
 either all of them or at least `MatchLimit.count`. So each reader has the same result as with all of them.
 Results whose existence or order is unknown sort first, so a reader receives one of them if there is any.
 
-Without the deleted tuples, and with the new results that sort before its last remaining tuple, a prefix is
-still a prefix. A left row is joined again only if that one is too short. One spare tuple is stored, so that
-an update of the first match usually needs no such join.
+A left row with few results stores them all, and is never joined again, which would test all its key matches.
+The lineage records which prefixes are *truncated* instead. Without the deleted tuples, and with the new
+results that sort before its last remaining tuple, such a prefix is still a prefix. Its left row is joined
+again only if that one is too short. It has one spare tuple, so that an update of the first match usually
+needs no such join.
 
 This requires all matches of a left row in that row's range, so the right input's hot keys are not spread.
 """
@@ -28,6 +30,8 @@ from crossfeed.engine.tuple_evaluator import TupleEvaluator
 from crossfeed.engine.tuples import TupleReader, Tuples, concatenate_tuples, pad_tuples, take_tuples
 
 _SPARE_TUPLE_COUNT = 1
+# A prefix is truncated once its results exceed `MatchLimit.count` by more than this.
+_MAX_EXCESS_RESULT_COUNT = 15
 
 
 class LimitedJoin:
@@ -39,7 +43,7 @@ class LimitedJoin:
         self._evaluator = evaluator
         self._lineage = lineage
         self._limit = reader.stage.match_limit.count
-        self._capacity = self._limit + _SPARE_TUPLE_COUNT
+        self._is_truncated = np.zeros(len(reader.relations[0].states), np.bool_)
         self._order = reader.stage.match_limit.order
         self._deciding_order = [item for item in self._order if item[0] != reader.tie_breaker_name]
         self._deciding_bits = EXISTENCE_BIT | sum({*map(get_column_bit, range(len(self._deciding_order)))})
@@ -48,31 +52,41 @@ class LimitedJoin:
     def update_prefixes(self) -> Tuples:
         """Delete from the lineage the tuples that leave the prefixes, and return those that enter them."""
         self._lineage.delete_tuples_of_deleted_rows()
-        shortened = np.setdiff1d(self._lineage.read_unchanged_rows(self._lineage.relation.deleted)[0], -1)
-        new = self._select_first_results(self._iterate_added_matches(shortened))
-        left_slots = np.union1d(new[0], shortened)
+        deleted = self._lineage.relation.deleted
+        deleted = deleted[self._lineage.read_truncation_flags(deleted)]
+        truncated = np.setdiff1d(self._lineage.read_unchanged_rows(deleted)[0], -1)
+        new = self._select_first_results(self._iterate_added_matches(truncated))
+        left_slots = np.union1d(new[0], truncated)
         entries = self._lineage.find_entries(0, left_slots)
         stored = self._lineage.read_unchanged_rows(entries)
+        was_truncated = self._lineage.read_truncation_flags(entries)
+        truncated = np.union1d(truncated, stored[0][was_truncated])
+        self._is_truncated[truncated] = True
 
-        prefixes = self._merge_prefixes(stored, new)
-        complete = prefixes[0][compute_ranks(prefixes[0]) == self._limit - 1]
-        incomplete = np.append(
-            left_slots[~find_members(left_slots, complete)], self._reader.relations[0].added
-        )
+        prefixes = self._merge_prefixes(stored, new, truncated)
+        too_short = np.setdiff1d(truncated, prefixes[0][compute_ranks(prefixes[0]) == self._limit - 1])
+        self._is_truncated[too_short] = False
+        incomplete = np.append(too_short, self._reader.relations[0].added)
         prefixes = concatenate_tuples(
             [
-                take_tuples(prefixes, find_members(prefixes[0], complete)),
+                take_tuples(prefixes, ~find_members(prefixes[0], too_short)),
                 self._select_first_results(self._iterate_all_matches(incomplete)),
             ]
         )
-        stored_ids, prefix_ids = self._compute_pair_ids(stored), self._compute_pair_ids(prefixes)
+        # A tuple whose truncation flag changes is replaced.
+        stored_ids = 2 * self._compute_pair_ids(stored) + was_truncated
+        prefix_ids = 2 * self._compute_pair_ids(prefixes) + self._is_truncated[prefixes[0]]
         self._lineage.relation.delete_slots(entries[~find_members(stored_ids, prefix_ids)])
         return take_tuples(prefixes, ~find_members(prefix_ids, stored_ids))
+
+    def get_truncation_flags(self, tuples: Tuples) -> pa.Array:
+        """Return the lineage's last column for `tuples`, which are among the result of `update_prefixes`."""
+        return pa.array(self._is_truncated[tuples[0]])
 
     def _iterate_added_matches(self, shortened: Indexes) -> Iterator[Tuples]:
         """Yield batches of the key matches between unchanged left rows and added right rows.
 
-        The left slots in `shortened` whose prefixes are now empty are skipped, since they are joined again.
+        `shortened` has left slots of truncated prefixes. Empty ones are skipped, since they are joined again.
         """
         is_skipped = np.zeros(len(self._reader.relations[0].states), np.bool_)
         is_skipped[shortened] = True
@@ -90,13 +104,14 @@ class LimitedJoin:
         if (is_unknown := self._reader.find_unknown_keys(1, [left_slots])) is not None:
             yield pad_tuples([left_slots[is_unknown]])
 
-    def _merge_prefixes(self, stored: Tuples, new: Tuples) -> Tuples:
-        """Return each left row's sorted tuples up to its last one in `stored`, within the capacity."""
+    def _merge_prefixes(self, stored: Tuples, new: Tuples, truncated: Indexes) -> Tuples:
+        """Return the sorted prefixes. Those of the left slots `truncated` end at a tuple of `stored`."""
         tuples, _ = self._sort_results(concatenate_tuples([stored, new]), self._order)
         is_stored = find_members(self._compute_pair_ids(tuples), self._compute_pair_ids(stored))
         stored_counts = np.append(0, np.cumsum(is_stored))
         is_known = stored_counts[:-1] < stored_counts[np.searchsorted(tuples[0], tuples[0], "right")]
-        return take_tuples(tuples, is_known & (compute_ranks(tuples[0]) < self._capacity))
+        is_known |= ~find_members(tuples[0], truncated)
+        return take_tuples(tuples, is_known & (self._mark_excess_results(tuples[0]) == 0))
 
     def _select_first_results(self, batches: Iterable[Tuples]) -> Tuples:
         """Truncate the union of `batches`. Parts are merged whenever their total size has doubled."""
@@ -109,12 +124,21 @@ class LimitedJoin:
 
     def _truncate_results(self, tuples: Tuples) -> Tuples:
         tuples, _ = self._sort_results(tuples, self._order)
-        return take_tuples(tuples, compute_ranks(tuples[0]) < self._capacity)
+        return take_tuples(tuples, self._mark_excess_results(tuples[0]) == 0)
+
+    def _mark_excess_results(self, left_slots: Indexes) -> Indexes:
+        """Mark as truncated the slots that repeat too often in the sorted `left_slots`.
+
+        Return each result's distance beyond the end of its prefix, or 0 if it is in the prefix.
+        """
+        excess_counts = compute_ranks(left_slots) + 1 - self._limit
+        self._is_truncated[left_slots[excess_counts > _MAX_EXCESS_RESULT_COUNT]] = True
+        return np.where(self._is_truncated[left_slots], np.maximum(excess_counts - _SPARE_TUPLE_COUNT, 0), 0)
 
     def _drop_later_results(self, tuples: Tuples) -> Tuples:
         """Like `_truncate_results`, but keep ties instead of computing the tie breaker, which is slow."""
         tuples, keys = self._sort_results(tuples, self._deciding_order, breaks_ties=False)
-        last_rows = np.arange(len(tuples[0])) - np.maximum(compute_ranks(tuples[0]) + 1 - self._capacity, 0)
+        last_rows = np.arange(len(tuples[0])) - self._mark_excess_results(tuples[0])
         is_kept = np.ones(len(last_rows), np.bool_)
         for key in map(normalize_key, keys):
             is_kept &= compare_arrays(key, key, last_rows)

@@ -27,7 +27,7 @@ class Lineage:
         names, key_end = relation.schema.names, 1 + len(relation.key_names)
         id_end = key_end + sum(reader.layouts[index].key_count for index in self._conditional_inputs)
         self._key_names, self._id_names = names[:key_end], names[key_end:id_end]
-        self._value_names = names[id_end:]
+        self._value_names = names[id_end : -1 if reader.stage.match_limit else None]
         relation.create_index(relation.key_names)
         for right in filter(reader.is_selective, reader.joins):
             relation.create_index(self._get_prefix_key(right + 1)[1])
@@ -50,6 +50,10 @@ class Lineage:
             tuples.append(np.full(len(entries), -1))
             tuples[-1][indexes] = slots
         return tuples
+
+    def read_truncation_flags(self, entries: Indexes) -> Mask:
+        """Return which `entries` are in a truncated prefix. Only a `MatchLimit` adds this last column."""
+        return np.asarray(self.relation.read_column(self.relation.schema.names[-1], entries), np.bool_)
 
     def delete_tuples_of_deleted_rows(self) -> None:
         for index in self._reader.stage.key_inputs:

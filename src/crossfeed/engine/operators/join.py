@@ -68,13 +68,16 @@ class JoinOperator(Operator):
         join = DeltaJoin(reader, self._state.evaluator, self._lineage, step.max_join_growth)
         key_column_count = 1 + self._layout.key_count
         select_own_tuples = self._hot_keys.select_own_tuples
+        truncation_flags = []
         if self._lineage:
             if self._stage.match_limit:
-                tuples = LimitedJoin(reader, self._state.evaluator, self._lineage).update_prefixes()
+                limited_join = LimitedJoin(reader, self._state.evaluator, self._lineage)
+                added = join.evaluator.evaluate_tuples(limited_join.update_prefixes())
+                truncation_flags = [limited_join.get_truncation_flags(added.tuples)]
             else:
                 self._lineage.delete_tuples(select_own_tuples(join.find_deleted_candidates()))
                 tuples = self._lineage.select_new_tuples(select_own_tuples(join.find_added()))
-            added = join.evaluator.evaluate_tuples(tuples)
+                added = join.evaluator.evaluate_tuples(tuples)
             self._lineage.delete_keys(added.tuples)
             deleted_keys, deleted_values = self._lineage.read_deleted()
         else:
@@ -88,7 +91,7 @@ class JoinOperator(Operator):
         added_keys = self._hot_keys.read_keys(reader, added.tuples)
         added_values = [added.values[index] for index in self._partition_indexes]
         if self._lineage:
-            self._lineage.add_tuples(added.tuples, added_keys, added_values)
+            self._lineage.add_tuples(added.tuples, added_keys, added_values + truncation_flags)
 
         names = self._layout.schema.names
         inserted = [*self._route_keys(added_keys, added_values, hot_keys.after), *added.values]
