@@ -41,13 +41,18 @@ as they may protect a cast of text. Cost: such a fallible test is also evaluated
 
 Test: `test_key_guard_does_not_read_an_error_cell_in_an_untaken_branch`.
 
-## A fallible test of the key's own column: fixed
+## A fallible test of the key's own column: tried and undone
 
-`CASE WHEN month - 1 < 12 THEN EXISTS (... = make_date(2026, month, 1))` had no guard, as the developer of the engine had listed. If all tests are
-fallible, those on the key's only column now guard it, inside `TRY`. A failed test counts as true, so the key fails only where it did before.
-Other tests are left out: with `TRY`, an error cell in any of their columns would make the key unknown, also in an untaken branch.
+`CASE WHEN month - 1 < 12 THEN EXISTS (... = make_date(2026, month, 1))` has no guard. Commit e28e0fe guarded the key by the tests of its only
+column, inside `TRY`. It left out the other tests, whose error cells would make the key unknown. The independent tester of that change showed that
+this evaluates a test in an untaken branch, and that `TRY` does not catch an unknown zone in `strptime`. So a view stopped whose key never failed.
 
-Test: `test_fallible_test_protects_a_key_of_the_same_column`.
+The same gap was in the planner's list of failures that `TRY` does not catch: a subquery's precomputed condition blocked for an outer row without
+matches. A probe of DuckDB's scalar functions with invalid arguments added `date_trunc`, `date_part`, `date_diff`, `date_sub` and `array_length`.
+The list now has `strptime` with `%Z`, and those date functions with a computed specifier. Cost: they test or store pairs, as `AT TIME ZONE` does.
+A computed dimension in `array_length` stays an expected failure, since the pattern cannot tell it from the common call with one argument.
+
+Test: `test_unneeded_failure_that_try_does_not_catch_does_not_block`.
 
 ## Open
 
@@ -59,7 +64,7 @@ Test: `test_fallible_test_protects_a_key_of_the_same_column`.
 - `EXISTS (... WHERE e.order_id = o.id AND e.ref::INT = o.amount)`, and the same with `IN`. The cast is one of two group keys, so
   deferring its error takes a second aggregate and join on the other key alone. Not attempted. Joining to the outer
   values instead was rejected: their aggregate blocks at any error in `o.amount`, which would stop other views.
-- A subquery in a branch that is not taken still computes its key for all rows after a fallible test of another column, or beside a correlated
+- A subquery in a branch that is not taken still computes its key for all rows after a test that can fail, or beside a correlated
   inequality. `test_unmatched_row_errors.py` shows the first.
 
 Tests: the cases of `tests/engine/test_error_cells.py`, and those of `test_expression_failures.py` and `test_subquery_errors.py`,

@@ -56,24 +56,6 @@ def test_error_blocks_only_while_it_is_needed(sql):
 
 
 @pytest.mark.parametrize(
-    "value",
-    [
-        f"CASE WHEN substr(e.text, length(e.text) - 0) < 'a' THEN {AMOUNT} END",
-        f"CASE WHEN ascii(e.text) - 48 > 9 THEN 0 ELSE {AMOUNT} END",
-        "CASE WHEN ascii(e.text) - 48 < 10 THEN CAST(e.text AS INT) IN (SELECT id FROM db.o) END",
-    ],
-    ids=["then", "else", "in"],
-)
-def test_fallible_test_protects_a_key_of_the_same_column(value):
-    tables, sql = create_tables(), f"SELECT e.id, {value} AS x FROM db.e"
-    cluster = tables.load_view(sql)
-    assert count_view_rows(cluster) == tables.compute_expected_rows(sql.replace("CAST(", "TRY_CAST("))
-    tables.database.execute("UPDATE db.e SET text = '99999999999' WHERE id = 50")
-    tables.upsert_tables(cluster, "e")
-    assert cluster.errors.blocking.count
-
-
-@pytest.mark.parametrize(
     "sql",
     [
         FIRST_EVENT.format("ORDER BY CAST(e.text AS INT), e.id LIMIT 1 OFFSET 1"),
@@ -86,3 +68,36 @@ def test_error_in_a_needed_order_blocks_even_if_its_own_row_is_dropped(sql):
     tables = create_tables()
     tables.database.execute("UPDATE db.e SET ref = 1")
     assert tables.load_view(sql).errors.blocking.count
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "epoch(strptime('2026 ' || replace(e.text, '1', 'UTC'), '%Y %Z'))",
+        "epoch(date_trunc(if(e.text = 'x', 'era', 'day'), DATE '2026-01-01'))",
+        "date_diff(if(e.text = 'x', 'era', 'day'), DATE '2025-01-01', DATE '2026-01-01')",
+        "epoch(timezone(replace(e.text, '1', 'UTC'), TIMESTAMP '2026-01-01'))",
+    ],
+    ids=["strptime", "date_trunc", "date_diff", "timezone"],
+)
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "CASE WHEN ref + 1 > 5 THEN true WHEN {} > 0 THEN length(text) + 0 IN (SELECT id FROM db.o) END",
+        "EXISTS (FROM db.o WHERE o.id = e.ref AND {} > 0)",
+        "CASE WHEN e.id + 1 > (SELECT min(id) FROM db.o) THEN {} > 0 END AND ascii(text) + 1 < 99",
+    ],
+    ids=["untaken-branch", "precomputed-condition", "infallible-copy"],
+)
+def test_unneeded_failure_that_try_does_not_catch_does_not_block(condition, value):
+    tables, sql = create_tables(), f"SELECT e.id FROM db.e WHERE {condition}"
+    cluster = tables.load_view(sql.format(value))
+    assert not cluster.errors.blocking.count
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql.format(1))
+
+
+@pytest.mark.xfail(strict=True, reason="the planner assumes that TRY catches an unsupported dimension")
+def test_unneeded_failure_of_a_computed_dimension_does_not_block():
+    condition = "o.id = e.ref AND array_length([1], if(e.text = 'x', 2, 1)) > 0"
+    cluster = create_tables().load_view(f"SELECT id FROM db.e WHERE EXISTS (FROM db.o WHERE {condition})")
+    assert not cluster.errors.blocking.count

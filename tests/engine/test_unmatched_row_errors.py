@@ -44,9 +44,8 @@ def create_tables(order_count=1000):
         f"WHERE coalesce(id * 2 < 0 OR NULL, k > 0, EXISTS (FROM db.i WHERE i.day = {DAY}))",
         f"WHERE k < 9 AND coalesce(nullif(month * 2, 4), nullif(k, 0), {NEXT_ITEM}) > 2",
         f"JOIN db.i p ON p.id = o.k WHERE 2 < coalesce(o.month * 2, o.k, {NEXT_ITEM})",
-        f"WHERE CASE WHEN month - 1 < 12 THEN EXISTS (FROM db.i WHERE i.day = {DAY}) ELSE true END",
         pytest.param(
-            f"WHERE CASE WHEN k - 1 < 12 THEN EXISTS (FROM db.i WHERE i.day = {DAY}) ELSE true END",
+            f"WHERE CASE WHEN month - 1 < 12 THEN EXISTS (FROM db.i WHERE i.day = {DAY}) ELSE true END",
             marks=UNTAKEN_BRANCH,
         ),
         "JOIN db.i ON i.k = o.k WHERE i.month = o.month + 1",

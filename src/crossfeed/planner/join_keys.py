@@ -12,7 +12,13 @@ _SIGNED_INTEGERS = {"TINYINT", "SMALLINT", "INTEGER", "BIGINT"}
 _TEXT_PATTERN = re.compile(r"VARCHAR|JSON|BLOB")
 _PARSER_PATTERN = re.compile(r"json|->|strptime|decode|unhex|from_", re.IGNORECASE)
 # `TRY` does not catch the failures of these functions, and too many of those stop a view.
-_UNCAUGHT_FAILURE_PATTERN = re.compile(r'(timezone|make_timestamptz|time_bucket|_escape)"?\(', re.IGNORECASE)
+_UNCAUGHT_FAILURE_PATTERN = re.compile(
+    r"""(timezone|make_timestamptz|time_bucket|_escape)"?\(
+    | \bstrptime"?\(.*(?-i:%Z)  # The format has the name of a time zone.
+    | \bdate_?(trunc|part|diff|sub)"?\((?!'\w+',)  # The specifier is not a literal.
+    """,
+    re.IGNORECASE | re.DOTALL | re.VERBOSE,
+)
 # Two values of one of these types are equal exactly if their text forms are.
 _CANONICAL_TEXT_PATTERN = re.compile(
     r"VARCHAR|JSON|UUID|U?HUGEINT|BIGNUM|BIT|TIME(STAMP)?_(S|MS|NS)|ENUM\(.*\)"

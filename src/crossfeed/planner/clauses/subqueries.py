@@ -108,27 +108,12 @@ def guard_correlation(query: Query, conditions: Sequence[Scalar]) -> Query:
 def _guard_outer_keys(pairs: KeyPairs, conditions: Sequence[Scalar]) -> KeyPairs:
     """Evaluate `conditions` in order, since each one protects the error cells that later ones read.
 
-    Trailing fallible conditions protect none, and are omitted if there is an infallible one.
+    Trailing fallible conditions protect none, and are omitted.
     """
     count = max((number for number, item in enumerate(conditions, 1) if not item.is_fallible), default=0)
     guard = conjoin_scalars([replace(item, is_fallible=True) for item in conditions[:count]])
-
-    def guard_key(key: Scalar) -> Scalar:
-        return guard_scalar(guard or _build_infallible_guard(key, conditions), key)
-
-    return tuple((guard_key(outer) if outer.is_fallible else outer, inner) for outer, inner in pairs)
-
-
-def _build_infallible_guard(key: Scalar, conditions: Sequence[Scalar]) -> Scalar | None:
-    """Use only the `conditions` on the only column of `key`, so that it depends on no further error cell."""
-    usable = (item for item in conditions if item.variables == key.variables and len(key.variables) == 1)
-    return conjoin_scalars([_accept_failures(item) for item in usable if not may_fail_despite_try(item)])
-
-
-def _accept_failures(condition: Scalar) -> Scalar:
-    """Return an infallible condition that is true where `condition` is true or fails."""
-    return replace(
-        compose_scalar("BOOLEAN", "coalesce(TRY(", condition, " IS TRUE), true)"), is_fallible=False
+    return tuple(
+        (guard_scalar(guard, outer) if outer.is_fallible else outer, inner) for outer, inner in pairs
     )
 
 
@@ -137,8 +122,9 @@ def add_infallible_copy(block: Block, predicate: Predicate) -> Block:
     condition = predicate.condition
     if not (condition.is_fallible and block.variables.issuperset(condition.variables)):
         return block
+    copy = compose_scalar("BOOLEAN", "coalesce(TRY(", condition, " IS TRUE), true)")
     # With an empty scope, no filter waits for it. It drops the rows that carry their errors instead.
-    return block.add_steps(Predicate(_accept_failures(condition), frozenset()))
+    return block.add_steps(Predicate(replace(copy, is_fallible=False), frozenset()))
 
 
 def bind_exists(state: QueryState, query: Query) -> Scalar:
