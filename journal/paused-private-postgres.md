@@ -14,4 +14,6 @@ the catalog, have no cancellation and still blocked. So every backend in use now
 while its connection is being opened, so after a second of that the postmaster and all its children get the signal. The children are read from
 `/proc/PID/task/PID/children`. On a kernel without that file, only the postmaster is resumed.
 
+A server that was paused during its own start blocked that start forever. The wait now has a timeout for each ping, and sends SIGCONT between pings.
+
 **Test:** tests/serving/test_paused_postgres.py

@@ -10,6 +10,7 @@ import pytest
 
 from crossfeed.serving.errors import SqlError
 from crossfeed.serving.sql.postgres.connection import Connection
+from crossfeed.serving.sql.postgres.programs import spawn_program
 from crossfeed.serving.sql.postgres.server import PostgresServer
 from tests.waiting import wait_until
 
@@ -121,3 +122,13 @@ def test_process_that_pauses_while_a_connection_opens_is_resumed(
     wait_until(resume_backends, timeout=30)
     with future.result() as connection:
         assert connection.execute("SELECT 1").fetchone() == (1,)
+
+
+def test_server_that_pauses_during_its_start_is_resumed(server, executor, pause_process, monkeypatch):
+    def spawn_paused_program(*arguments, **options):
+        process = spawn_program(*arguments, **options)
+        pause_process(process.pid)
+        return process
+
+    monkeypatch.setattr("crossfeed.serving.sql.postgres.server.spawn_program", spawn_paused_program)
+    assert executor.submit(server.ensure_running).result(timeout=60) == 1

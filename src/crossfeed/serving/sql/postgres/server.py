@@ -50,6 +50,7 @@ _MAX_IDLE_CONNECTION_COUNT = 16
 _POLL_INTERVAL_SECONDS = 0.005
 _FILE_CHECK_INTERVAL_SECONDS, _FILE_CHECK_SECONDS = 1.0, 0.02
 _SLOW_CONNECT_SECONDS = 1.0
+_PING_TIMEOUT_SECONDS = 5
 _SETTINGS = {
     "listen_addresses": "",
     "unix_socket_directories": WORKING_DIRECTORY,
@@ -337,13 +338,15 @@ class PostgresServer:
         self._directory_descriptor = os.open(directory, os.O_PATH)
         self.start_count += 1
         self._role_names.clear()
-        while (
-            psycopg.pq.PGconn.ping(self._build_connection_string(OWNER_ROLE).encode()) != psycopg.pq.Ping.OK
-        ):
+        connection_string = (
+            f"{self._build_connection_string(OWNER_ROLE)} connect_timeout={_PING_TIMEOUT_SECONDS}"
+        )
+        while psycopg.pq.PGconn.ping(connection_string.encode()) != psycopg.pq.Ping.OK:
             if self._process.poll() is not None:
                 output = log_path.read_text(errors="replace").strip()
                 self.stop()
                 raise ConfigError(f"{programs / 'postgres'} did not start: {output[-500:]}")
+            _resume_process_tree(self._process)
             time.sleep(_POLL_INTERVAL_SECONDS)
         try:
             self._load_pages(programs)
