@@ -11,5 +11,3 @@ From the independent testers and the developers. Each is a suspicion from readin
   A second `verify` during a repair says "no published version". Rewritten rows of keyless tables, and unreferenced rows of pre-filters.
 - **Export and upgrades.** An empty `struct_pack()` cannot be exported. A paused exporter may overwrite `_last_checkpoint`. A running copy of a pipeline may
   delete the original's uncommitted files. Upgrades with Sentinel, with etcd and S3, or with several URLs.
-- **Queries.** `system.main.date_sub` bypasses its macro. The cases of tests/duckdb_faults.py were right with it, but they also pass without the macro.
-  A gateway's PostgreSQL that is paused during its own start. A text map that is no literal is searched for a `citext` by case.

@@ -3,6 +3,7 @@
 import itertools
 from collections import Counter
 
+import psycopg
 import pytest
 
 from crossfeed.model.private_database import Optimizer, open_database
@@ -58,3 +59,18 @@ def test_distinct_aggregate_over_duplicate_empty_grouping_sets():
     with open_database(Optimizer.SAFE, threads=1) as database:
         sql = "SELECT count(DISTINCT range) FROM range(5) GROUP BY GROUPING SETS ((), ())"
         assert database.sql(sql).fetchall() == [(5,), (5,)]
+
+
+def test_qualified_date_sub_cannot_bypass_its_macro(gateway):
+    sql = "SELECT {}('day', DATE '2024-01-01', DATE '2024-01-03')"
+    assert fetch_rows(gateway, sql.format("main.date_sub")) == [(2,)]
+    for name in ("system.main.date_sub", "SYSTEM.datesub"):
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            fetch_rows(gateway, sql.format(name))
+
+
+def test_table_scan_skips_no_rows_by_the_bounds_of_date_sub():
+    condition = FAULTY_CONDITIONS["date_sub at the end of a month"]
+    with open_database(Optimizer.SAFE, threads=1) as database:
+        database.execute(f"CREATE TABLE t AS FROM (VALUES {condition.format_rows()}) t(id, x), range(100000)")
+        assert database.execute(f"SELECT count(*) FROM t WHERE {condition.sql}").fetchall() == [(100000,)]

@@ -29,8 +29,11 @@ _JOIN_PASSES = frozenset(
 _NESTED_LOOP_JOIN_THRESHOLD = 1 << 62
 _DEFAULT_NESTED_LOOP_JOIN_THRESHOLD = 5
 # A table scan skips row groups by a filter's bounds, for which it also assumes that date_sub is monotonic.
-# Bounds do not propagate through text.
-_DATE_SUB_MACRO = "(part, first, last) AS system.main.date_sub(part, first, last)::VARCHAR::BIGINT"
+# It derives no bounds from a call whose `part` is not constant.
+_DATE_SUB_MACRO = (
+    "(part, first, last) AS system.main.date_sub(part || left(concat(first, last), 0), first, last)"
+)
+DATE_SUB_NAMES = ("date_sub", "datesub")
 _CORRUPTION_MESSAGES = ("Computed AES tag differs", "Corrupt database file", "Corrupt temporary file")
 
 
@@ -69,7 +72,7 @@ def open_database(
     }[optimizer]
     connection.execute(f"SET disabled_optimizers = '{','.join(disabled_passes)}'")
     if optimizer is not Optimizer.NONE:
-        for name in ("date_sub", "datesub"):
+        for name in DATE_SUB_NAMES:
             connection.execute(f"CREATE MACRO {name}{_DATE_SUB_MACRO}")
     register_exact_functions(connection)
     register_depth_checks(connection)

@@ -12,6 +12,7 @@ from typing import Any
 
 import duckdb
 
+from crossfeed.model.private_database import DATE_SUB_NAMES
 from crossfeed.serving.errors import SqlError, SqlState, build_sql_error
 from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.sql.allowed_functions import ALLOWED_FUNCTIONS
@@ -165,6 +166,10 @@ class _Checker:
         # These reach DuckDB's own function behind the catalog's macro. Any other is a method's receiver.
         has_system_qualifier = not _SYSTEM_QUALIFIERS.isdisjoint(map(fold_case, path[:-1]))
         is_shadowed = has_system_qualifier and name in self._catalog.functions.catalog_macros
+        # The macros that avoid DuckDB's faults are in `main`, so that qualifier alone still reaches them.
+        is_shadowed |= (
+            name in DATE_SUB_NAMES and has_system_qualifier and [*map(fold_case, path)] != ["main", name]
+        )
         is_allowed = name in ALLOWED_FUNCTIONS or not (
             self._is_client_text or name in _DENIED_FRAGMENT_FUNCTIONS or name.startswith("__internal")
         )
