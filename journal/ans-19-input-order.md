@@ -20,5 +20,5 @@ all second ones. A function's ordinality is now a key only if the sources before
 The same tester saw that an inner `ORDER BY (a, b)` was refused, so a row's fields are now keys of their own.
 
 **Remainder:** An independent tester found that `DISTINCT ON` and `row_number() OVER (PARTITION BY ...)` lost the order too, on 400,000 rows. The keys of their only source are now appended to their order.
-A window gets them only where that changes no frame and no rank: a further key would split its peers. So `last_value` or `array_agg` over a `RANGE` frame that ends at tied rows still takes those in any order.
+A window gets them only where that changes no frame and no rank: a further key would split its peers. So `last_value` or `array_agg` over a `RANGE` frame that ends at tied rows took those in any order, until a [second fix](query-order-in-windows-and-distinct-on.md).
 Tests: `test_input_order_reaches_distinct_on`, `test_input_order_reaches_windows`.

@@ -1,12 +1,16 @@
-# Patterns in queries missed the padding of `char(n)`
+# Patterns in queries did not see the padding of `char(n)`
 
-**Found by:** an independent tester of queries. `code LIKE '%B'` matched `'AB'` in a `char(4)` column.
+**Found by:** the independent tester of queries.
 
-**Cause:** Views store the value without padding, and only view SQL restored it.
+**Symptom:** For `AB` in a `char(4)` column, `LIKE '%B'` was true and `LIKE 'A___'` false. `octet_length` had the same fault.
 
-**Fix:** The emitter follows a pattern's subject back to its columns, and pads it to their length. A `CASE` or `coalesce` of several lengths pads each branch. Any other mixture is refused, unless the
-pattern is a plain prefix. Padding every read was rejected, since both releases document the output without it.
+**Cause:** A view stores the value without its padding, and the gateway passed it on as it was.
 
-**Cost:** One `rpad` for each such pattern.
+**Fix:** `emitter/padding.py` traces the argument of each function that reads padding to its columns, through subqueries, groups, aggregates and
+arrays, and casts it to their length. The branches of a `CASE` or `coalesce` are padded one by one. Padding every column as it is read would be
+simpler, but both releases document output without trailing spaces.
 
-**Test:** tests/serving/dialect/test_char_patterns.py
+**Cost and limits:** One `rpad` for each row, except for patterns such as `'A%'`, which spaces cannot affect. A column of a view or a subquery that
+mixes lengths has lost its padding, so any other pattern on it fails with 0A000.
+
+**Test:** tests/serving/dialect/test_char_patterns.py, `test_patterns_see_the_padding_of_a_char_column`

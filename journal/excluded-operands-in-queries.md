@@ -1,11 +1,16 @@
-# A query failed in an operand that its guard excluded
+# Queries failed in an expression that their guard excludes
 
-**Found by:** an independent tester of queries, with `bool_or(quantity <> 0 AND amount / quantity > 100)` and `CASE WHEN 0 > 0 THEN 100 / 0 END`.
+**Found by:** the independent tester of queries.
 
-**Cause:** DuckDB skips operands of `AND` only in a filter. The emitter also folded constants in branches that a constant condition removes.
+**Symptom:** `quantity <> 0 AND amount / quantity > 100` failed in FILTER and as an output. `CASE WHEN 0 > 0 THEN 100 / 0 END` failed.
+A group key as a percentile's fraction gave 42P01.
 
-**Fix:** Outside a filter, a connective whose later operands can fail becomes a `CASE`. An argument that a constant excludes is not emitted. A grouped column as a percentile's fraction, which gave 42P01, is refused with 0A000.
+**Cause:** DuckDB skips operands only in a condition. The emitter folded every constant, also in branches that PostgreSQL's planner removes.
+The fallback put a direct argument among the aggregated rows.
 
-**Cost and limits:** The earlier operands are evaluated twice. So a connective with a subquery, an aggregate, a volatile call or over 10 kB of earlier operands is unchanged.
+**Fix:** `emitter/short_circuits.py` turns AND and OR into a CASE where they are a value and a later operand can fail, and replaces unreachable
+arguments by NULL. Tests and logical operations on constants are folded, so that they can be guards. The fraction is read after the grouping.
 
-**Test:** `test_operand_that_an_earlier_one_excludes_causes_no_error`
+**Cost and limits:** A guard is evaluated twice, so one with a subquery, a volatile call or over 10 kB of SQL guards nothing. Other direct arguments that are not constant fail with 0A000.
+
+**Test:** `test_operand_that_an_earlier_one_excludes_causes_no_error`, `test_guarded_expression_causes_no_error`, `test_percentile_selects_the_row_that_postgres_does`

@@ -1,10 +1,17 @@
-# A RANGE frame of months differs from PostgreSQL's
+# A RANGE frame of months had other rows than PostgreSQL's
 
-**Found by:** an independent tester of queries, in 69 of 4,000 hourly rows.
+**Found by:** the independent tester of queries.
 
-**Cause:** March 29, 23:00 less a month is later than March 30, 00:00 less a month. PostgreSQL never moves a frame's bound backward, and DuckDB searches for each row's.
+**Symptom:** `RANGE '1 month' PRECEDING` over hourly timestamps counted 721 rows instead of 698 on March 30. Days across a clock change differed too.
 
-**Not changed:** The gateway's frame has exactly the rows that PostgreSQL itself selects with `BETWEEN at - interval '1 month' AND at`. A running maximum of the bound in a further window could imitate PostgreSQL.
-That was not built, since it would drop rows that are within the frame. A refusal would remove a common query. The manual states the difference.
+**Cause:** Such a sum is not monotonic. PostgreSQL never moves a bound backward, and DuckDB searches for each row.
 
-**Test:** `test_frame_of_months_has_the_rows_within_its_bounds`. `test_frame_of_months_has_the_rows_of_postgres` is expected to fail.
+**Fix:** `emitter/frames.py` takes the running extremum of the sums in a subquery, and gives DuckDB an offset in microseconds for each row. The sums
+come from the templates, so they follow PostgreSQL's zone rules. A `time` key is also converted to microseconds, so that it cannot wrap at midnight.
+
+At first the manual only stated the difference, since DuckDB's frame has the rows that `BETWEEN at - interval '1 month' AND at` selects.
+But the promise is PostgreSQL's answer.
+
+**Cost and limits:** A second window for such frames. Date keys and fixed offsets are unchanged.
+
+**Test:** `test_range_frame_never_moves_backward`

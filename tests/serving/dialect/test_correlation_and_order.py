@@ -1,6 +1,5 @@
 """Subqueries see their own outer row, and keep the order that PostgreSQL gives their input."""
 
-import psycopg
 import pytest
 
 from tests.serving.dialect.test_query_structures import check_equal_answers
@@ -117,10 +116,9 @@ def test_operand_that_an_earlier_one_excludes_causes_no_error(check_queries, exp
     check_queries(f"SELECT {expression} FROM terms")
 
 
-def test_fraction_from_a_group_key_is_refused(unsharded_gateway):
+def test_fraction_from_a_group_key_is_applied(check_queries):
     sql = "SELECT percentile_cont(p) WITHIN GROUP (ORDER BY id) FROM typed, (VALUES (0.5)) v(p) GROUP BY p"
-    with unsharded_gateway.connect() as connection, pytest.raises(psycopg.NotSupportedError):
-        connection.execute(sql)
+    check_queries(sql)
 
 
 TIMES = "(SELECT timestamp '2024-01-01' + order_id * interval '5h' AS at FROM freight WHERE order_id < 800)"
@@ -129,14 +127,6 @@ MONTH_FRAME_SQL = (
 )
 
 
-def test_frame_of_months_has_the_rows_within_its_bounds(reference, unsharded_gateway):
-    frame = f"SELECT count(*) FROM {TIMES} f WHERE f.at BETWEEN t.at - interval '1 month' AND t.at"
-    with reference.connect() as postgres, unsharded_gateway.connect() as connection:
-        expected = postgres.execute(f"SELECT at, ({frame}) FROM {TIMES} t ORDER BY 1").fetchall()
-        assert connection.execute(MONTH_FRAME_SQL).fetchall() == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PostgreSQL's frame never moves backward")
 def test_frame_of_months_has_the_rows_of_postgres(check_queries):
     check_queries(MONTH_FRAME_SQL)
 

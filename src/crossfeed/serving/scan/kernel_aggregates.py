@@ -12,6 +12,7 @@ from crossfeed.serving.planning.plan import AggregateCall, format_value
 from crossfeed.serving.planning.values import build_choice
 from crossfeed.serving.scan.guards import split_guards
 from crossfeed.serving.scan.operands import UnsupportedError, get_exact_limits
+from crossfeed.serving.scan.ranks import has_exact_rank
 from crossfeed.serving.scan.requests import Aggregate, Call, Value
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.scan.values import ViewBinder
@@ -113,10 +114,10 @@ def parse_quantile(call: AggregateCall) -> Aggregate:
     if match := _FRACTION.fullmatch(format_value(call.arguments[1])):
         if call.name == "quantile_cont":
             return Aggregate("quantile_cont", None, float(match[1]))
-        if call.name == "quantile_disc":  # A DECIMAL is exact.
-            return Aggregate(
-                "quantile_disc", None, Fraction(match[1]) if match[0] == match[1] else float(match[1])
-            )
+        if call.name == "quantile_disc" and match[0] == match[1]:  # A DECIMAL is exact.
+            return Aggregate("quantile_disc", None, Fraction(match[1]))
+        if call.name == "quantile_disc" and has_exact_rank(float(match[1])):
+            return Aggregate("quantile_disc", None, float(match[1]))
     raise UnsupportedError
 
 

@@ -53,8 +53,8 @@ class _Scope:
     cte_names: dict[str, str] = field(default_factory=dict)
     targets: dict[str, Scalar] = field(default_factory=dict)
     aggregates: list[tree.Aggregate] = field(default_factory=list)
-    window_calls: list[tree.Aggregate] = field(default_factory=list)
     volatile_aggregates: list[tree.Aggregate] = field(default_factory=list)
+    window_calls: list[tree.Aggregate] = field(default_factory=list)
 
     def get_key_indexes(self, references: Iterable[str]) -> tuple[int, ...]:
         key_references = [clause["tleSortGroupRef"] for clause in self.query["groupClause"]]
@@ -128,11 +128,13 @@ class _QueryConverter(ScalarConverter):
             offset=self._convert_optional(query["limitOffset"]),
             has_ties=query["limitOption"] == "1",
             volatile_aggregates=scope.volatile_aggregates,
+            window_calls=scope.window_calls,
             set_call_count=_count_set_calls(query["targetList"]) if query["hasTargetSRFs"] == "true" else 0,
         )
         self._input_order.order_aggregates(select, scope.aggregates)
-        self._input_order.order_windows(select, scope.window_calls)
-        self._input_order.order_duplicates(select)
+        self._input_order.order_windows(select)
+        if query["hasDistinctOn"] == "true":
+            self._input_order.order_duplicates(select)
         if select.limit or select.offset:
             self._input_order.order_rows(select)
         return select

@@ -5,14 +5,23 @@ DISTINCT ON, to LIMIT and to `ARRAY(...)`. DuckDB reads rows in parallel, and tu
 a join.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.wire.pg_types import INT8
 
 _CONCATENATING_PREFIXES = ("array_agg", "string_agg", "json_", "jsonb_", "xmlagg")
 _FRAMELESS_FUNCTIONS = ("row_number", "ntile", "lag", "lead")
-_PEER_FUNCTIONS = ("rank", "dense_rank", "percent_rank", "cume_dist")
+_ORDERED_PREFIXES = (
+    *_CONCATENATING_PREFIXES,
+    *_FRAMELESS_FUNCTIONS,
+    "first_value",
+    "last_value",
+    "nth_value",
+)
+_RANKING_FUNCTIONS = ("rank", "dense_rank", "percent_rank", "cume_dist")
+_PARTITION_START = tree.FrameBound(None, "UNBOUNDED PRECEDING")
+_PARTITION_END = tree.FrameBound(None, "UNBOUNDED FOLLOWING")
 
 
 class InputOrder:
@@ -21,6 +30,7 @@ class InputOrder:
     def __init__(self, aliases: Iterator[str]) -> None:
         self._aliases = aliases
         self._cte_queries: dict[str, tree.Query] = {}
+        self._presorted_selects: set[tree.Select] = set()
 
     def add_cte(self, cte: tree.Cte) -> None:
         if not cte.is_recursive:
@@ -32,25 +42,38 @@ class InputOrder:
             if is_unordered and aggregate.call.function.name.startswith(_CONCATENATING_PREFIXES):
                 aggregate.order = self._find_source_order(select)
 
-    def order_windows(self, select: tree.Select, calls: Iterable[tree.Aggregate]) -> None:
-        for call in calls:
-            if call.window and _accepts_tie_breakers(call.call.function.name, call.window):
-                call.window = _add_tie_breakers(call.window, self._find_subquery_order(select))
-
     def order_duplicates(self, select: tree.Select) -> None:
-        """Sort the rows of which DISTINCT ON keeps the first."""
-        if not select.distinct_keys or select.has_ties or set(select.outputs) <= set(select.distinct_keys):
+        """Make DISTINCT ON keep the first input row among those that its ORDER BY leaves tied."""
+        if not select.group_alias:
+            select.order += self._find_source_order(select)
+
+    def order_windows(self, select: tree.Select) -> None:
+        if select.group_alias or not select.window_calls or not (keys := self._find_source_order(select)):
             return
-        if not select.set_call_count:
-            select.order += self._find_subquery_order(select)
+        if is_presorted := all(_is_presorted(keys, item.order, item.partition) for item in select.windows):
+            self._presorted_selects.add(select)
+        for call, window in zip(select.window_calls, select.windows, strict=True):
+            # A window without keys gets its rows in the order of the other windows.
+            if (
+                _is_presorted(keys, window.order, window.partition)
+                if window.order
+                else window.partition or is_presorted
+            ):
+                _order_peers(call, window, keys)
+        if is_presorted and not (select.order or select.distinct_keys or select.set_call_count):
+            select.order = keys
 
     def order_rows(self, query: tree.Query) -> None:
         if isinstance(query, tree.Select):
             query.order = self._find_row_order(query)
 
     def _find_row_order(self, select: tree.Select) -> tuple[tree.SortKey, ...]:
-        if select.order or select.group_alias or select.distinct_keys or select.window_keys:
+        is_sorted_by_window = select.window_keys and select not in self._presorted_selects
+        if select.group_alias or select.distinct_keys or select.has_ties or is_sorted_by_window:
             return select.order
+        if select.order:
+            keys = () if select.set_call_count else self._find_source_order(select)
+            return keys if _is_presorted(keys, select.order) else select.order
         match select.sources, select.outputs:
             case [], [tree.FunctionCall() as call] if select.set_call_count == 1 and _returns_scalars(call):
                 alias = next(self._aliases)
@@ -60,12 +83,6 @@ class InputOrder:
         if len(select.sources) != 1 or isinstance(select.sources[0], tree.Join) or select.set_call_count:
             return ()
         return self._find_source_order(select)
-
-    def _find_subquery_order(self, select: tree.Select) -> tuple[tree.SortKey, ...]:
-        match select.sources:
-            case [tree.QuerySource() | tree.CteSource()] if not select.group_alias:
-                return self._find_source_order(select)
-        return ()
 
     def _find_source_order(self, select: tree.Select) -> tuple[tree.SortKey, ...]:
         keys: list[tree.SortKey] = []
@@ -104,27 +121,37 @@ class InputOrder:
             )
 
 
-def _accepts_tie_breakers(name: str, window: tree.Window) -> bool:
-    """Return whether a window call depends on the order of peers, but not on which rows are peers."""
-    if window.unit == "RANGE" and (window.start.offset or window.end.offset):  # It allows only one key.
-        return False
-    if name in _FRAMELESS_FUNCTIONS:
-        return bool(window.partition or window.order)  # Otherwise DuckDB streams the rows in their order.
-    if name in _PEER_FUNCTIONS or window.exclusion in ("GROUP", "TIES"):
-        return False
-    if window.unit == "ROWS":
-        return True
-    if window.start.keywords != "UNBOUNDED PRECEDING":
-        return False
-    if window.end.keywords == "UNBOUNDED FOLLOWING" or not (window.order or window.end.offset):
-        return name.startswith(("first_value", "last_value", "nth_value", *_CONCATENATING_PREFIXES))
-    return name == "first_value" and not (window.end.offset or window.exclusion)
+def _is_presorted(
+    keys: Sequence[tree.SortKey], order: Sequence[tree.SortKey], partition: Sequence[tree.Scalar] = ()
+) -> bool:
+    """Return whether rows that are sorted by `keys` need no sort by `partition` and then by `order`."""
+
+    def identify_value(node: tree.Scalar) -> object:
+        return (node.alias, node.index) if isinstance(node, tree.ColumnReference) else node
+
+    actual, expected = ([(identify_value(key.value), *key[1:]) for key in part] for part in (keys, order))
+    leading_values = {key[0] for key in actual[: len(partition)]}
+    return (
+        leading_values == set(map(identify_value, partition))
+        and actual[len(partition) :][: len(order)] == expected
+    )
 
 
-def _add_tie_breakers(window: tree.Window, keys: tuple[tree.SortKey, ...]) -> tree.Window:
-    if keys and window.unit != "ROWS" and not window.order:  # All rows were peers of the current one.
-        window = window._replace(end=tree.FrameBound(None, "UNBOUNDED FOLLOWING"))
-    return window._replace(order=window.order + keys)
+def _order_peers(call: tree.Aggregate, window: tree.Window, keys: tuple[tree.SortKey, ...]) -> None:
+    """Make `call` read the peers of `window` in the order of `keys`, where that affects its result."""
+    name, order = call.call.function.name, window.order + keys
+    excludes_peers = window.exclusion in ("GROUP", "TIES")
+    if name in _RANKING_FUNCTIONS:
+        return
+    if window.unit == "ROWS" and not excludes_peers:
+        call.window = window._replace(order=order)
+    elif name.startswith(_ORDERED_PREFIXES):
+        if (window.order or excludes_peers) and name not in _FRAMELESS_FUNCTIONS:
+            call.order = order
+        else:  # The call reads the whole partition.
+            call.window = window._replace(
+                order=order, unit="ROWS", start=_PARTITION_START, end=_PARTITION_END
+            )
 
 
 def _expand_rows(keys: Iterable[tree.SortKey]) -> Iterator[tree.SortKey]:

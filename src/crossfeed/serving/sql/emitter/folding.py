@@ -3,8 +3,11 @@
 They need no template that way, and DuckDB can push a comparison with the result into its scan.
 """
 
+from collections.abc import Sequence
+
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.catalog import Catalog, Volatility
 from crossfeed.serving.sql.emitter.context import TranslationContext
 from crossfeed.serving.sql.values.calls import Call
@@ -16,7 +19,7 @@ from crossfeed.serving.sql.values.clock_words import (
 )
 from crossfeed.serving.sql.values.expression import Expression, get_cast_name
 from crossfeed.serving.sql.values.text_format import build_constant
-from crossfeed.serving.wire.pg_types import PgType
+from crossfeed.serving.wire.pg_types import BOOL, PgType
 
 _MAX_CACHED_COUNT = 10_000
 _MAX_CACHED_LENGTH = 1_000
@@ -45,6 +48,18 @@ class ConstantFolder:
         if call.operator:  # Its function may be variadic.
             sql = f"{''.join(arguments[:-1])} OPERATOR({function.schema}.{call.operator}) {arguments[-1]}"
         return self.evaluate_sql(sql, call.result_type, function.volatility is Volatility.STABLE)
+
+    def fold_test(self, node: tree.Predicate | tree.OperatorTest, values: Sequence[Expression]) -> Expression:
+        left, right = format_constant(values[0]), format_constant(values[-1])
+        if isinstance(node, tree.Predicate):
+            return self.evaluate_sql(f"{left} {node.keywords}", BOOL, is_stable=False)
+        function = node.operator.function
+        comparison = f"{left} OPERATOR({function.schema}.{node.operator.name})"
+        if node.kind == "DISTINCT":
+            sql = f"coalesce(NOT ({comparison} {right}), {values[0].is_null != values[1].is_null})"
+        else:
+            sql = f"{comparison} {node.kind} ({right})"
+        return self.evaluate_sql(sql, BOOL, function.volatility is Volatility.STABLE)
 
     def fold_cast(self, value: Expression, target: PgType) -> Expression:
         if contains_time(target) and POSSIBLE_CLOCK_WORD.search(value.constant or ""):

@@ -1,98 +1,133 @@
-"""Restores the padding of `char(n)` columns, which views do not store, for the functions that see it."""
+"""Restores the padding of `char(n)` for the functions that read it. A view's column is stored without it."""
 
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
 
+from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.analysis import tree
+from crossfeed.serving.sql.analysis.catalog import Catalog
 from crossfeed.serving.sql.emitter.context import Table
+from crossfeed.serving.wire.pg_types import BOOL, BPCHAR, INT4
 
-_PATTERN_FUNCTION = re.compile("bpchar(ic)?(n?like|regexeq|regexne)")
-_PREFIX_PATTERN = re.compile(r"[^ _\\]*%")  # LIKE gives the same result with any padding.
-_CARRYING_TYPES = ("bpchar", "_bpchar", "record")
+_LENGTH_CAST_OID = 668
+_LENGTH_CAST_SIGNATURE = "bpchar(bpchar,int4,bool)"
+_ALREADY_PADDED, _UNKNOWN_LENGTH = 0, -1
+_PADDING_READER = re.compile(r"(bpchar(ic)?(n?like|regexeq|regexne)|octet_length|bpcharsend)\(bpchar\b")
+# Trailing spaces cannot change whether these match.
+_INDEPENDENT_LIKE_PATTERN = re.compile(r"(.*[^ _%\\])?%+", re.DOTALL)
+_INDEPENDENT_REGEX = re.compile(r"[\w|^]*")
+_CHOICE_KINDS = (tree.OperationKind.CASE, tree.OperationKind.COALESCE)
 
 
 def reads_padding(node: tree.Application) -> bool:
-    """Return whether the result of `node` depends on the padding of its first argument."""
-    if not isinstance(node, tree.FunctionCall | tree.OperatorTest):
-        return False
-    function = node.function if isinstance(node, tree.FunctionCall) else node.operator.function
-    if not _PATTERN_FUNCTION.fullmatch(function.name):
-        return function.signature == "octet_length(bpchar)"
-    pattern = node.arguments[1].text if isinstance(node.arguments[1], tree.Constant) else None
-    return not (function.name.endswith("like") and _PREFIX_PATTERN.fullmatch(pattern or ""))
+    """Return whether the result may depend on the trailing spaces of the first argument."""
+    return bool(_PADDING_READER.match(_get_signature(node)))
 
 
-class PaddingTracer:
-    """Follows a value back to the columns of views. `variables` has the value of each variable."""
+def ignores_padding(node: tree.Application, pattern: str | None) -> bool:
+    """Return whether the constant `pattern` of `node` matches regardless of trailing spaces."""
+    syntax = _INDEPENDENT_LIKE_PATTERN if "like" in _get_signature(node) else _INDEPENDENT_REGEX
+    return isinstance(node, tree.FunctionCall) and pattern is not None and bool(syntax.fullmatch(pattern))
 
-    def __init__(self, tables: Mapping[int, Table]) -> None:
+
+class PaddingResolver:
+    """Traces a value to the columns that it comes from."""
+
+    def __init__(self, catalog: Catalog, tables: Mapping[int, Table]) -> None:
+        self._catalog = catalog
         self._tables = tables
-        self._sources: dict[str, tree.Source] = {}
-        self.variables: dict[tree.Variable, tree.Scalar] = {}
+        self._variables: dict[tree.Scalar, tree.Scalar] = {}
+        self._definitions: dict[str, tree.Source | tree.Query] = {}
 
-    def add_select(self, select: tree.Select) -> None:
-        pending = [*select.sources, *(tree.QuerySource(cte.name, cte.query) for cte in select.ctes)]
-        if select.group_alias:
-            pending.append(tree.ValuesSource(select.group_alias, [select.group_keys]))
-        while pending:
-            if isinstance(source := pending.pop(), tree.Join):
-                pending += [source.left, source.right]
+    def register_select(self, select: tree.Select) -> None:
+        """Record what the aliases and CTE names of `select` stand for."""
+        self._definitions.update((cte.name, cte.query) for cte in select.ctes)
+        if alias := select.group_alias:
+            self._definitions[alias] = tree.ValuesSource(alias, [select.group_keys])
+        sources = list(select.sources)
+        while sources:
+            if isinstance(source := sources.pop(), tree.Join):
+                sources += source.left, source.right
             else:
-                self._sources[source.alias] = source
+                self._definitions[source.alias] = source
 
-    def find_lengths(self, root: tree.Scalar) -> set[int]:
-        """Return the `n` of each `char(n)` column whose value `root` may have, and 0 for any other value."""
-        lengths: set[int] = set()
-        pending: list[tree.Scalar | int] = [root]
-        visited = set()
-        while pending:
-            if isinstance(node := pending.pop(), int):
-                lengths.add(node)
-            elif node not in visited and not (isinstance(node, tree.Constant) and node.text is None):
-                visited.add(node)
-                pending += [
-                    origin
-                    for origin in self._list_origins(node)
-                    if isinstance(origin, int) or origin.type.name in _CARRYING_TYPES
-                ] or [0]
-        return lengths
+    def add_padding(self, node: tree.Scalar) -> tree.Scalar:
+        if node.type is not BPCHAR:
+            return node
+        lengths = set(self._find_lengths(node, set()))
+        if lengths <= {_ALREADY_PADDED}:
+            return node
+        if len(lengths) == 1 and _UNKNOWN_LENGTH not in lengths:
+            arguments = (node, tree.Constant(INT4, str(lengths.pop() + 4)), tree.Constant(BOOL, "t"))
+            return tree.FunctionCall(BPCHAR, arguments, self._catalog.get_function(_LENGTH_CAST_OID))
+        if isinstance(node, tree.Operation) and node.kind in _CHOICE_KINDS:
+            return replace(node, arguments=tuple(map(self.add_padding, node.arguments)))
+        if isinstance(node, tree.Binding):
+            return replace(node, body=self.add_padding(node.body))
+        raise SqlError(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "reading the padding of character values of several lengths is not supported",
+            "cast the value to text or to char(n)",
+        )
 
-    def _list_origins(self, node: tree.Scalar) -> Iterator[tree.Scalar | int]:
+    def _find_lengths(self, node: tree.Scalar, visited: set[tree.Scalar]) -> Iterator[int]:
+        """Yield the length to which each origin of the value, or of its elements, must be padded."""
+        if node in visited:
+            return
+        visited.add(node)
+        inputs: Sequence[tree.Scalar] = ()
         match node:
-            case tree.FunctionCall() if node.function.name == "bpchar":  # A cast, which pads its result.
-                pass
-            case tree.Binding():
-                self.variables[node.variable] = node.arguments[0]
-                yield node.body
-            case tree.Variable():
-                yield self.variables[node]
-            case tree.Application():
-                yield from node.arguments
-            case tree.Aggregate():
-                yield from [key.value for key in node.order] if node.is_ordered_set else node.call.arguments
-            case tree.Subquery():
-                yield from self._list_outputs(node.query, 0)
+            case tree.Constant(text=None):
+                return
+            case tree.FieldSelection():
+                yield _UNKNOWN_LENGTH
             case tree.ColumnReference():
-                yield from self._list_column_origins(node.alias, node.index)
+                yield from self._find_column_lengths(self._definitions.get(node.alias), node.index, visited)
+                return
+            case tree.Subquery():
+                yield from self._find_column_lengths(node.query, 0, visited)
+                return
+            case tree.Aggregate():
+                inputs = [key.value for key in node.order] if node.is_ordered_set else node.call.arguments
+            case tree.Binding():
+                self._variables[node.variable], inputs = node.arguments[0], [node.body]
+            case tree.Variable():
+                inputs = [self._variables[node]]
+            case tree.Application() if _get_signature(node) != _LENGTH_CAST_SIGNATURE:
+                inputs = node.arguments
+        if not (inputs := [item for item in inputs if (item.type.element or item.type) is BPCHAR]):
+            yield _ALREADY_PADDED
+        for item in inputs:
+            yield from self._find_lengths(item, visited)
 
-    def _list_column_origins(self, alias: str, index: int) -> Iterator[tree.Scalar | int]:
-        match source := self._sources.get(alias):
-            case tree.TableSource() if source.oid in self._tables:
-                source_type = self._tables[source.oid].columns[index].source_type
-                yield source_type.length if source_type else 0
+    def _find_column_lengths(
+        self, definition: tree.Source | tree.Query | None, index: int, visited: set[tree.Scalar]
+    ) -> Iterator[int]:
+        match definition:
+            case tree.TableSource():
+                source_type = self._tables[definition.oid].columns[index].source_type
+                yield (source_type.length if source_type else 0) or _UNKNOWN_LENGTH
             case tree.QuerySource():
-                yield from self._list_outputs(source.query, index)
+                yield from self._find_column_lengths(definition.query, index, visited)
             case tree.CteSource():
-                yield from self._list_column_origins(source.name, index)
+                yield from self._find_column_lengths(self._definitions[definition.name], index, visited)
+            case tree.SetOperation():
+                for operand in definition.operands:
+                    yield from self._find_column_lengths(operand, index, visited)
+            case tree.Select():
+                self.register_select(definition)
+                yield from self._find_lengths(definition.outputs[index], visited)
             case tree.ValuesSource():
-                yield from (row[index] for row in source.rows)
-            case tree.FunctionSource():
-                yield from (call for call, _ in source.calls)
+                for row in definition.rows:
+                    yield from self._find_lengths(row[index], visited)
+            case tree.FunctionSource() if not any(field_types for _, field_types in definition.calls):
+                yield from self._find_lengths(definition.calls[index][0], visited)
+            case _:
+                yield _UNKNOWN_LENGTH
 
-    def _list_outputs(self, query: tree.Query, index: int) -> Iterator[tree.Scalar]:
-        if isinstance(query, tree.Select):
-            self.add_select(query)
-            yield query.outputs[index]
-        else:
-            for operand in query.operands:
-                yield from self._list_outputs(operand, index)
+
+def _get_signature(node: tree.Application) -> str:
+    if isinstance(node, tree.OperatorTest):
+        return node.operator.function.signature
+    return node.function.signature if isinstance(node, tree.FunctionCall) else ""

@@ -4,7 +4,9 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 from crossfeed.serving.sql.analysis import tree
+from crossfeed.serving.sql.analysis.catalog import Volatility
 from crossfeed.serving.sql.emitter import operations
+from crossfeed.serving.sql.emitter.frames import WindowInput, is_calendar_offset
 from crossfeed.serving.sql.emitter.rows import (
     DerivedTable,
     Grouping,
@@ -18,7 +20,6 @@ from crossfeed.serving.sql.emitter.rows import (
     remove_duplicates,
 )
 from crossfeed.serving.sql.emitter.scalars import ScalarEmitter
-from crossfeed.serving.sql.emitter.short_circuits import is_plain_value
 from crossfeed.serving.sql.templates.arrays import SERIES_SIGNATURES
 from crossfeed.serving.sql.values.calls import SortItem
 from crossfeed.serving.sql.values.comparison import (
@@ -59,17 +60,17 @@ class QueryEmitter(ScalarEmitter):
         return rows
 
     def _emit_select(self, select: tree.Select) -> Rows:
-        self._padding.add_select(select)
+        self._padding.register_select(select)
         ctes = list(map(self._emit_cte, select.ctes))
         sources = list(map(self._emit_source, select.sources))
-        conditions = [self._emit_condition(select.condition).sql] if select.condition else []
+        conditions = [self._emit_condition(select.condition)] if select.condition else []
         conditions += self._emit_key_conditions(select)
         where_sql = f" WHERE {' AND '.join(conditions)}" if conditions else ""
         projections, known_values = self._projections, self._known_values
         if calls := [node for node in select.volatile_aggregates if not node.window]:
             sources, where_sql = [self._project_sources(select, calls, sources, where_sql)], ""
         grouping = self._start_grouping(select, sources) if select.group_alias else None
-        having_sql = f" WHERE {self._emit_condition(select.having).sql}" if select.having else ""
+        having_sql = f" WHERE {self._emit_condition(select.having)}" if select.having else ""
         keys = [*select.distinct_keys, *(key.value for key in select.order)]
         nodes = [*select.outputs, *dict.fromkeys(key for key in keys if key not in select.outputs)]
         call_counts = (self._volatile_call_count, self._unnest_count)
@@ -113,14 +114,14 @@ class QueryEmitter(ScalarEmitter):
 
     def _emit_key_conditions(self, select: tree.Select) -> list[str]:
         """Like PostgreSQL, apply the parts of HAVING that read only keys before any aggregate can fail."""
-        nodes = [node for node in _split_conjunction(select.having) if is_plain_value(node)]
+        nodes = [node for node in _split_conjunction(select.having) if _is_plain_value(node)]
         if select.grouping_sets or not (
-            nodes and select.group_keys and all(map(is_plain_value, select.group_keys))
+            nodes and select.group_keys and all(map(_is_plain_value, select.group_keys))
         ):
             return []
         assert select.group_alias
         self._sources[select.group_alias] = list(map(self._emit_scalar, select.group_keys))
-        return [self._emit_condition(node).sql for node in nodes]
+        return list(map(self._emit_condition, nodes))
 
     def _project_sources(
         self, select: tree.Select, calls: Sequence[tree.Aggregate], sources: list[_LateSql], where_sql: str
@@ -159,15 +160,24 @@ class QueryEmitter(ScalarEmitter):
         """Compute the keys in a subquery. DuckDB refuses one that it deems volatile, as it does `error`."""
         keys = [key for key in select.window_keys if not isinstance(key, tree.ColumnReference)]
         calls = [node for node in select.volatile_aggregates if node.window]
-        if not (keys or calls):
+        windows = list(filter(self._has_calendar_offset, select.windows))
+        if not (keys or calls or windows):
             return None
-        projection = DerivedTable(next(self._names))
+        projection = WindowInput(next(self._names))
+        self._window_inputs |= dict.fromkeys(windows, projection)
         self._input_tables |= dict.fromkeys(calls, projection)
         values = {key: projection.add_value(self._emit_scalar(key)) for key in dict.fromkeys(keys)}
         aliases = [select.group_alias] if select.group_alias else _list_aliases(select.sources)
         self._known_values = self._known_values | values
         self._projections = self._projections | dict.fromkeys(aliases, projection)
         return projection
+
+    def _has_calendar_offset(self, window: tree.Window) -> bool:
+        return window.unit == "RANGE" and any(
+            is_calendar_offset(window.order[0].value.type, self._emit_scalar(offset), self._context.time_zone)
+            for offset in (window.start.offset, window.end.offset)
+            if offset
+        )
 
     def _decide_tie_breaking(self, select: tree.Select, has_unnest: bool) -> bool:
         """Return whether to also sort by the outputs, so that each copy of a subquery keeps the same rows.
@@ -276,7 +286,7 @@ class QueryEmitter(ScalarEmitter):
         match source:
             case tree.Join():
                 left, right = self._emit_source(source.left), self._emit_source(source.right)
-                condition = self._emit_condition(source.condition).sql if source.condition else "true"
+                condition = self._emit_condition(source.condition) if source.condition else "true"
                 pattern = (
                     "{} {} JOIN ({}) ON {}" if isinstance(source.right, tree.Join) else "{} {} JOIN {} ON {}"
                 )
@@ -432,6 +442,19 @@ def _split_conjunction(node: tree.Scalar | None) -> list[tree.Scalar]:
     if isinstance(node, tree.Operation) and node.kind is tree.OperationKind.AND:
         return [part for argument in node.arguments for part in _split_conjunction(argument)]
     return [node] if node else []
+
+
+def _is_plain_value(node: tree.Scalar) -> bool:
+    """Return whether `node` has no aggregate, subquery, volatile call or set-returning call."""
+    if isinstance(node, tree.FunctionCall) and (
+        node.function.returns_set or node.function.volatility is Volatility.VOLATILE
+    ):
+        return False
+    if isinstance(node, tree.Binding) and not _is_plain_value(node.body):
+        return False
+    if isinstance(node, tree.Application):
+        return all(map(_is_plain_value, node.arguments))
+    return not isinstance(node, tree.Aggregate | tree.GroupingMask | tree.Subquery)
 
 
 def _reads_only_tables(source: tree.Source) -> bool:

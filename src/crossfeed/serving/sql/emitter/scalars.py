@@ -12,20 +12,12 @@ from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.catalog import Catalog, Function, Operator, Volatility
 from crossfeed.serving.sql.analysis.tree import OperationKind
-from crossfeed.serving.sql.emitter import operations
+from crossfeed.serving.sql.emitter import frames, operations, short_circuits
 from crossfeed.serving.sql.emitter.columns import read_column
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
 from crossfeed.serving.sql.emitter.folding import ConstantFolder
-from crossfeed.serving.sql.emitter.padding import PaddingTracer, reads_padding
+from crossfeed.serving.sql.emitter.padding import PaddingResolver, ignores_padding, reads_padding
 from crossfeed.serving.sql.emitter.rows import DerivedTable, Grouping, TextColumns, list_stored_parts
-from crossfeed.serving.sql.emitter.short_circuits import (
-    build_lazy_connective,
-    excludes_later_arguments,
-    excludes_next_result,
-    is_connective,
-    list_conditions,
-    needs_lazy_evaluation,
-)
 from crossfeed.serving.sql.templates.fallback import build_fallback_cast
 from crossfeed.serving.sql.templates.registry import translate_call, translate_text_cast
 from crossfeed.serving.sql.templates.zoned_calls import has_instants
@@ -50,15 +42,17 @@ class ScalarEmitter(ABC):
 
     A subclass fills these, by alias: `_sources` has the columns, `_subqueries` what outputs those that are
     read, `_projections` a further subquery that they pass through, and `_groupings` the aggregates.
-    `_input_tables` has the projection that evaluates each aggregate's volatile inputs.
+    `_input_tables` has the projection that evaluates each aggregate's volatile inputs, and
+    `_window_inputs` the one that computes a window's frame offsets.
     """
 
     def __init__(self, catalog: Catalog, context: TranslationContext) -> None:
+        self._catalog = catalog
         self._context = context
-        self._folder = ConstantFolder(catalog, context)
-        self._padding = PaddingTracer(context.tables)
-        self._padded_nodes: set[tree.Scalar] = set()
+        self._padding = PaddingResolver(catalog, context.tables)
         self._conditions: set[tree.Scalar] = set()
+        self._window_inputs: dict[tree.Window, frames.WindowInput] = {}
+        self._folder = ConstantFolder(catalog, context)
         self._names = (f"{tree.ALIAS_PREFIX}s{index}" for index in itertools.count())
         self._sources: dict[str, Table | Sequence[Expression]] = {}
         self._groupings: dict[str, Grouping] = {}
@@ -86,34 +80,17 @@ class ScalarEmitter(ABC):
     def _emit_subquery(self, node: tree.Subquery) -> Expression: ...
 
     def _emit_scalar(self, node: tree.Scalar) -> Expression:
-        length = self._find_padded_length(node) if node in self._padded_nodes else 0
         value = self._known_values.get(node) or self._dispatch_node(node)
-        if length:
-            value = Expression(f"rpad({value.sql}, {length}, ' ')", value.type)
         if value.type is not node.type:
             raise_unsupported(f"a value of type {value.type.sql_name} in place of {node.type.sql_name}")
         if len(value.sql) + len(value.scale_sql or "") > _MAX_EXPRESSION_LENGTH:
             raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, "an expression is too large or nested too deeply")
         return value
 
-    def _emit_condition(self, node: tree.Scalar) -> Expression:
-        """Emit a filter, in which DuckDB skips operands by itself, and whose parts scans and joins use."""
-        self._conditions.update(list_conditions(node))
-        return self._emit_scalar(node)
-
-    def _find_padded_length(self, node: tree.Scalar) -> int:
-        """Return the length to which `node` must be padded, or 0 after passing that on to its branches."""
-        self._padded_nodes.remove(node)
-        if len(lengths := self._padding.find_lengths(node)) <= 1:
-            return max(lengths, default=0)
-        match node:
-            case tree.Operation(kind=OperationKind.CASE | OperationKind.COALESCE | OperationKind.RELABEL):
-                self._padded_nodes.update(item for item in node.arguments if item.type is node.type)
-            case tree.Binding():
-                self._padded_nodes.add(node.body)
-            case _:
-                raise_unsupported("a pattern or octet_length over char(n) values of several lengths")
-        return 0
+    def _emit_condition(self, node: tree.Scalar) -> str:
+        """Emit WHERE, HAVING or ON, whose AND and OR must stay visible to the planners."""
+        self._conditions.update(short_circuits.list_connectives(node))
+        return self._emit_scalar(node).sql
 
     def _dispatch_node(self, node: tree.Scalar) -> Expression:
         check_cancellation()
@@ -123,7 +100,7 @@ class ScalarEmitter(ABC):
             case tree.Constant():
                 return build_constant(node.text, node.type)
             case tree.Application():
-                return self._emit_application(node)
+                return self._emit_application(self._pad_argument(node) if reads_padding(node) else node)
             case tree.Aggregate() | tree.GroupingMask():
                 return self._read_groups(node)
             case tree.Parameter():
@@ -187,23 +164,31 @@ class ScalarEmitter(ABC):
             value = Expression(f"CAST({grouping.add_column(f'grouping({keys})')} AS INTEGER)", node.type)
         return self._export_value(node.group_alias, value)
 
+    def _pad_argument(self, node: tree.Application) -> tree.Application:
+        text, *patterns = node.arguments
+        if (
+            patterns
+            and isinstance(patterns[0], tree.Constant | tree.Parameter)
+            and ignores_padding(node, self._emit_scalar(patterns[0]).constant)
+        ):
+            return node
+        return replace(node, arguments=(self._padding.add_padding(text), *patterns))
+
     def _emit_application(self, node: tree.Application) -> Expression:
         """Templates may repeat an argument, so a volatile one is bound to a variable."""
         arguments: list[Expression] = []
-        volatile_arguments, is_decided = {}, False
-        if reads_padding(node):
-            self._padded_nodes.add(node.arguments[0])
+        volatile_arguments = {}
         if isinstance(node, tree.Operation) and node.kind is OperationKind.CASE:
-            self._conditions.update(*map(list_conditions, node.arguments[:-1:2]))
-        for argument in node.arguments:
+            self._conditions.update(*map(short_circuits.list_connectives, node.arguments[:-1:2]))
+        while len(arguments) < len(node.arguments):
             call_count = self._volatile_call_count
-            is_skipped = is_decided or excludes_next_result(node, arguments)
-            value = build_constant(None, argument.type) if is_skipped else self._emit_scalar(argument)
-            if self._volatile_call_count > call_count and not is_connective(node):
+            value = self._emit_scalar(node.arguments[len(arguments)])
+            if self._volatile_call_count > call_count and not short_circuits.is_connective(node):
                 value, name = convert_to_text_numeric(value), next(self._names)
                 volatile_arguments[name], value = value.sql, value.replace_sql(name)
             arguments.append(value)
-            is_decided = is_decided or excludes_later_arguments(node, arguments)
+            for _ in range(short_circuits.count_unreachable_arguments(node, arguments)):
+                arguments.append(build_constant(None, node.arguments[len(arguments)].type))
         result = self._apply_node(node, arguments)
         for name, sql in volatile_arguments.items():
             result = Expression(
@@ -217,6 +202,8 @@ class ScalarEmitter(ABC):
                 return self._emit_call(node.function, arguments, node.type, node.operator, node.is_variadic)
             case tree.Operation():
                 return self._apply_operation(node, arguments)
+            case tree.Predicate() | tree.OperatorTest() if all(map(_is_scalar_constant, arguments)):
+                return self._folder.fold_test(node, arguments)
             case tree.Predicate():
                 return operations.build_predicate(arguments[0], node.keywords)
             case tree.OperatorTest(kind="DISTINCT"):
@@ -236,11 +223,13 @@ class ScalarEmitter(ABC):
         return operations.select_field(arguments[0], node.index, node.type)
 
     def _apply_operation(self, node: tree.Operation, arguments: list[Expression]) -> Expression:
+        if constant := short_circuits.fold_operation(node.kind, arguments):
+            return constant
         match node.kind:
-            case OperationKind.AND | OperationKind.OR:
-                if node not in self._conditions and needs_lazy_evaluation(node):
-                    return build_lazy_connective(node.kind.name, arguments)
+            case OperationKind.AND | OperationKind.OR if node in self._conditions:
                 return operations.build_connective(node.kind.name, arguments)
+            case OperationKind.AND | OperationKind.OR:
+                return short_circuits.build_guarded_connective(node, arguments)
             case OperationKind.NOT:
                 return Expression(f"(NOT {arguments[0].sql})", BOOL)
             case OperationKind.CASE:
@@ -273,7 +262,6 @@ class ScalarEmitter(ABC):
 
     def _emit_body(self, node: tree.Binding, value: Expression) -> Expression:
         self._known_values[node.variable] = value
-        self._padding.variables[node.variable] = node.arguments[0]
         return self._emit_scalar(node.body)
 
     def _transform_elements(self, array: Expression, emit_element: Callable[[Expression], Expression]) -> str:
@@ -370,10 +358,9 @@ class ScalarEmitter(ABC):
             self._emit_window(node.window) if node.window else None,
             None if node.window else self._groupings[node.group_alias].add_column,
         )
-        read_count = len(self._read_aliases)
-        arguments = tuple(map(emit_input, node.call.arguments))
-        if node.is_ordered_set and node.group_alias in self._read_aliases[read_count:]:
-            raise_unsupported(f"a grouped column as the direct argument of {node.call.function.name}")
+        # The direct arguments of an ordered-set aggregate read the group's keys, and not its rows.
+        emit_argument = self._emit_scalar if node.is_ordered_set else emit_input
+        arguments = tuple(map(emit_argument, node.call.arguments))
         return translate_call(
             Call(node.call.function, arguments, node.type, self._context.time_zone, clauses=clauses)
         )
@@ -407,17 +394,41 @@ class ScalarEmitter(ABC):
             order = [order[0]._replace(value=key)]
             if not key.precision:
                 raise_unsupported("RANGE with an offset over a numeric without a fixed scale")
+        if window in self._window_inputs:
+            offsets = self._emit_calendar_offsets(window, partition, order[0], offsets)
+            order = [order[0]._replace(value=frames.convert_to_microseconds(order[0].value))]
+        elif offsets and window.unit == "RANGE" and order[0].value.type.name == "time":
+            # DuckDB's sum would wrap around at midnight.
+            key, *offsets = map(frames.convert_to_microseconds, [order[0].value, *offsets])
+            order = [order[0]._replace(value=key)]
         start, end = (
             f"{offsets.pop(0).sql} {bound.keywords}" if bound.offset else bound.keywords
             for bound in (window.start, window.end)
         )
         clauses = [
-            f"PARTITION BY {', '.join(partition)}" if partition else "",
-            f"ORDER BY {', '.join(item.sql for item in order)}" if order else "",
+            _format_window_keys(partition, order),
             f"{window.unit} BETWEEN {start} AND {end}",
             f"EXCLUDE {window.exclusion}" if window.exclusion else "",
         ]
         return f"({' '.join(filter(None, clauses))})"
+
+    def _emit_calendar_offsets(
+        self, window: tree.Window, partition: Sequence[str], key: SortItem, intervals: Sequence[Expression]
+    ) -> list[Expression]:
+        bounds = [bound for bound in (window.start, window.end) if bound.offset]
+        offsets, window_sql = [], _format_window_keys(partition, [key])
+        for bound, interval in zip(bounds, intervals, strict=True):
+            is_subtracted = (bound.keywords == "PRECEDING") != key.is_descending
+            function = self._catalog.get_function(frames.SHIFT_FUNCTION_OIDS[key.value.type][is_subtracted])
+            shifted = self._emit_call(function, (key.value, interval), key.value.type, None)
+            offsets.append(self._window_inputs[window].add_offset(key, shifted, is_subtracted, window_sql))
+        return offsets
+
+
+def _format_window_keys(partition: Sequence[str], order: Sequence[SortItem]) -> str:
+    partition_sql = f"PARTITION BY {', '.join(partition)}" if partition else ""
+    order_sql = f"ORDER BY {', '.join(item.sql for item in order)}" if order else ""
+    return f"{partition_sql} {order_sql}".strip()
 
 
 def _filter_value(value: Expression, filter_sql: str) -> Expression:
@@ -426,3 +437,8 @@ def _filter_value(value: Expression, filter_sql: str) -> Expression:
 
     filtered = value.replace_sql(*(apply_filter([sql]) for sql in list_stored_parts([value])))
     return replace(filtered, origin=Choice([value], apply_filter))
+
+
+def _is_scalar_constant(value: Expression) -> bool:
+    """PostgreSQL cannot read the text of an anonymous record."""
+    return value.is_constant and (value.type.element or value.type).name != "record"

@@ -1,81 +1,102 @@
-"""Keeps an operand from failing where PostgreSQL would not evaluate it."""
+"""Skips the operands that PostgreSQL does not evaluate, since they may fail."""
 
 from collections.abc import Iterator, Sequence
 
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.catalog import Volatility
 from crossfeed.serving.sql.analysis.tree import OperationKind
-from crossfeed.serving.sql.emitter.operations import build_connective
+from crossfeed.serving.sql.emitter.operations import build_case, build_connective
 from crossfeed.serving.sql.values.expression import Expression
+from crossfeed.serving.sql.values.text_format import build_constant
 from crossfeed.serving.wire.pg_types import BOOL
 
-_MAX_REPEATED_LENGTH = 10_000  # The text doubles at each level of nesting.
-_COMPARISONS = ("=", "<>", "<", "<=", ">", ">=", "~~", "!~~", "~~*", "!~~*")
+_MAX_GUARD_LENGTH = 10_000  # The text doubles at each level of nesting.
+_DECIDING_CONSTANTS = {OperationKind.AND: "f", OperationKind.OR: "t"}
 
 
 def is_connective(node: tree.Scalar) -> bool:
-    return isinstance(node, tree.Operation) and node.kind in (OperationKind.AND, OperationKind.OR)
+    return isinstance(node, tree.Operation) and node.kind in _DECIDING_CONSTANTS
 
 
-def list_conditions(node: tree.Scalar) -> Iterator[tree.Scalar]:
-    """Yield the connectives at the top of a filter."""
+def list_connectives(node: tree.Scalar) -> Iterator[tree.Scalar]:
+    """Yield the AND and OR nodes at the top of a condition. DuckDB itself skips their operands."""
     if isinstance(node, tree.Operation) and is_connective(node):
         yield node
         for argument in node.arguments:
-            yield from list_conditions(argument)
+            yield from list_connectives(argument)
 
 
-def excludes_later_arguments(node: tree.Application, earlier: Sequence[Expression]) -> bool:
-    """Return whether a constant at the end of the `earlier` arguments of `node` excludes all others."""
-    match node.kind if isinstance(node, tree.Operation) else None:
-        case OperationKind.AND:
-            return earlier[-1].constant == "f"
-        case OperationKind.OR:
-            return earlier[-1].constant == "t"
-        case OperationKind.COALESCE:
-            return earlier[-1].constant is not None
+def count_unreachable_arguments(node: tree.Application, arguments: Sequence[Expression]) -> int:
+    """Return how many arguments of `node` a constant excludes directly after the first ones, `arguments`."""
+    remaining_count = len(node.arguments) - len(arguments)
+    if not (isinstance(node, tree.Operation) and remaining_count):
+        return 0
+    constant = arguments[-1].constant
+    if node.kind is OperationKind.CASE:
+        if len(arguments) % 2:
+            return int(arguments[-1].is_constant and constant != "t")
+        return remaining_count if arguments[-2].constant == "t" else 0
+    is_deciding = node.kind is OperationKind.COALESCE or constant == _DECIDING_CONSTANTS.get(node.kind)
+    return remaining_count if is_deciding and constant is not None else 0
+
+
+def fold_operation(kind: OperationKind, arguments: Sequence[Expression]) -> Expression | None:
+    """Return the result of a conditional or logical operation on constants, which may itself be a guard."""
+    if not all(argument.is_constant for argument in arguments):
+        return None
+    candidates: list[Expression]
+    match kind:
+        case OperationKind.NOT:
+            return build_constant({"t": "f", "f": "t", None: None}[arguments[0].constant], BOOL)
+        case OperationKind.AND | OperationKind.OR:
+            texts = (_DECIDING_CONSTANTS[kind], None)
+            candidates = [value for text in texts for value in arguments if value.constant == text]
         case OperationKind.CASE:
-            return len(earlier) % 2 == 0 and earlier[-2].constant == "t"
-    return False
+            branches = zip(arguments[:-1:2], arguments[1::2], strict=True)
+            candidates = [result for condition, result in branches if condition.constant == "t"]
+        case OperationKind.COALESCE:
+            candidates = [value for value in arguments if not value.is_null]
+        case _:
+            return None
+    return candidates[0] if candidates else arguments[-1]
 
 
-def excludes_next_result(node: tree.Application, earlier: Sequence[Expression]) -> bool:
-    """Return whether the last of `earlier` is a condition of a CASE that is never true."""
-    is_condition = isinstance(node, tree.Operation) and node.kind is OperationKind.CASE and len(earlier) % 2
-    return bool(is_condition) and earlier[-1].is_constant and earlier[-1].constant != "t"
+def build_guarded_connective(node: tree.Operation, arguments: Sequence[Expression]) -> Expression:
+    """Return AND or OR as a value, for which DuckDB would evaluate every operand on every row."""
+    operands = [pair for pair in zip(node.arguments, arguments, strict=True) if not pair[1].is_constant]
+    guard_count = max((index for index, (item, _) in enumerate(operands) if _can_fail(item)), default=0)
+    guards = [
+        f"(NOT {value.sql})" if node.kind is OperationKind.AND else value.sql
+        for item, value in operands[:guard_count]
+        if len(value.sql) <= _MAX_GUARD_LENGTH and _is_repeatable(item)
+    ]
+    result = build_connective(node.kind.name, arguments)
+    decided = build_constant(_DECIDING_CONSTANTS[node.kind], BOOL)
+    return build_case(guards, [*[decided] * len(guards), result]) if guards else result
 
 
-def needs_lazy_evaluation(node: tree.Operation) -> bool:
-    """DuckDB evaluates every operand of an AND or OR whose result is a value."""
-    return any(map(_can_fail, node.arguments[1:])) and is_plain_value(node)
-
-
-def build_lazy_connective(keyword: str, operands: Sequence[Expression]) -> Expression:
-    connective = build_connective(keyword, operands)
-    if sum(len(operand.sql) for operand in operands[:-1]) > _MAX_REPEATED_LENGTH:
-        return connective
-    negation, result = ("NOT ", "false") if keyword == "AND" else ("", "true")
-    branches = " ".join(f"WHEN ({negation}{operand.sql}) THEN {result}" for operand in operands[:-1])
-    return Expression(f"CASE {branches} ELSE {connective.sql} END", BOOL)
-
-
-def is_plain_value(node: tree.Scalar) -> bool:
-    """Return whether `node` has no aggregate, subquery, volatile call or set-returning call."""
-    if isinstance(node, tree.FunctionCall) and (
-        node.function.returns_set or node.function.volatility is Volatility.VOLATILE
-    ):
-        return False
-    if isinstance(node, tree.Binding) and not is_plain_value(node.body):
-        return False
-    if isinstance(node, tree.Application):
-        return all(map(is_plain_value, node.arguments))
-    return not isinstance(node, tree.Aggregate | tree.GroupingMask | tree.Subquery)
+def _walk_nodes(node: tree.Scalar) -> Iterator[tree.Scalar]:
+    yield node
+    if isinstance(node, tree.Binding):
+        yield from _walk_nodes(node.body)
+    for argument in node.arguments if isinstance(node, tree.Application) else ():
+        yield from _walk_nodes(argument)
 
 
 def _can_fail(node: tree.Scalar) -> bool:
-    match node:
-        case tree.FunctionCall() if node.operator not in _COMPARISONS:
-            return not all(isinstance(item, tree.Constant | tree.Parameter) for item in node.arguments)
-        case tree.Operation(kind=OperationKind.TEXT_CAST):
-            return True
-    return isinstance(node, tree.Application) and any(map(_can_fail, node.arguments))
+    """Return whether `node` applies a cast or a function other than a comparison to a row's value."""
+    row_values = tree.ColumnReference | tree.WholeRow | tree.Variable | tree.Aggregate | tree.Subquery
+    return any(
+        any(isinstance(leaf, row_values) for leaf in _walk_nodes(item))
+        for item in _walk_nodes(node)
+        if (isinstance(item, tree.FunctionCall) and not (item.operator and item.type is BOOL))
+        or (isinstance(item, tree.Operation) and item.kind is OperationKind.TEXT_CAST)
+    )
+
+
+def _is_repeatable(node: tree.Scalar) -> bool:
+    return not any(
+        isinstance(item, tree.Subquery)
+        or (isinstance(item, tree.FunctionCall) and item.function.volatility is Volatility.VOLATILE)
+        for item in _walk_nodes(node)
+    )

@@ -5,8 +5,8 @@ import itertools
 import math
 from dataclasses import replace
 from decimal import Decimal
-from fractions import Fraction
 
+from crossfeed.serving.scan.ranks import has_exact_rank
 from crossfeed.serving.sql.templates.integers import INTEGER_TYPES
 from crossfeed.serving.sql.templates.intervals import PART_PATTERNS, scale_interval
 from crossfeed.serving.sql.templates.numerics import (
@@ -17,7 +17,7 @@ from crossfeed.serving.sql.templates.numerics import (
     split_quotient,
     translate_product,
 )
-from crossfeed.serving.sql.templates.table import TemplateTable, build_error, format_sql, get_constant
+from crossfeed.serving.sql.templates.table import TemplateTable, build_error, format_sql
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call, SortItem
 from crossfeed.serving.sql.values.comparison import (
     build_equality_key,
@@ -44,6 +44,7 @@ _NOT_FINITE_ERROR = build_error("a statistic of floats is infinite or NaN", "220
 _SUMMAND_LIMITS = {"sum": "1e290", "avg": "1e140"}
 _INT8_BASE = 3_037_000_500  # The square root of 2**63, rounded up: a product of two digits is an int8.
 _MAX_SQUARED_PRECISION = 14  # The squares of 10**10 such values fit `MAX_PRECISION`.
+_FRACTION_ERROR = build_error("a percentile value is not between 0 and 1", "22003")
 _MAX_SUM_SCALE = 59
 _SUM_SCALE_ERROR = build_error(f"a sum of values with over {_MAX_SUM_SCALE} decimal places is not supported")
 
@@ -329,10 +330,14 @@ def _translate_mode(call: Call) -> Expression | None:
         for name in ("float8", "interval")
     ),
     *(f"percentile_disc({fractions},anyelement)" for fractions in ("float8", "_float8")),
-    constants=[0],
 )
 def _translate_percentiles(call: Call, fractions: Expression) -> Expression | str | None:
-    value, text = get_clauses(call).order[0].value, get_constant(fractions)
+    value = get_clauses(call).order[0].value
+    if (text := fractions.constant) is None:
+        if fractions.type.element:
+            return None
+        fraction_sql = format_sql(f"if({{0}} NOT BETWEEN 0 AND 1, {_FRACTION_ERROR}, {{0}})", fractions.sql)
+        return _select_percentile(call, convert_to_text_numeric(value), fraction_sql)
     numbers = [
         float(item or "nan") for item in (split_array_text(text) if fractions.type.element else [text])
     ]
@@ -347,32 +352,28 @@ def _translate_percentiles(call: Call, fractions: Expression) -> Expression | st
     return f"CASE WHEN {_translate_count(call, value)} > 0 THEN [{elements}] END"
 
 
-def _has_exact_index(fraction: float) -> bool:
-    """Return whether PostgreSQL's `ceil(count * fraction)` is that of the decimal number, as in DuckDB.
-
-    A product that should be an integer is rounded back to it if the relative excess is at most 2**-54.
-    """
-    decimal = Fraction(repr(fraction))
-    is_rounded_back = decimal.denominator <= 10_000 and (Fraction(fraction) - decimal) * 2**54 <= decimal
-    return (fraction * 1024).is_integer() or (fraction >= 0.5 and is_rounded_back)
-
-
 def _build_percentile(call: Call, fraction: float) -> str:
     clauses, is_discrete = get_clauses(call), call.function.name == "percentile_disc"
     value, is_descending, _ = clauses.order[0]
     fraction_sql = f"CAST('{fraction}' AS DOUBLE)"
-    has_same_index = not is_discrete or _has_exact_index(fraction)
+    has_same_index = not is_discrete or has_exact_rank(fraction)
     if has_same_index and not is_descending and value.type.name != "interval":
         sql = clauses.build_call(f"quantile_{'disc' if is_discrete else 'cont'}", value.sql, fraction_sql)
         return sql if is_discrete else _check_finite(sql)
-    if is_discrete:
-        pattern = f"{{0}}[greatest(CAST(ceil({{1}} * {fraction_sql}) AS BIGINT), 1)]"
+    return _select_percentile(call, value, fraction_sql)
+
+
+def _select_percentile(call: Call, value: Expression, fraction_sql: str) -> str:
+    """Apply PostgreSQL's formula to the sorted list of the group's values."""
+    clauses = get_clauses(call)
+    if call.function.name == "percentile_disc":
+        pattern = "{0}[if({2} = 0, 1, CAST(ceil({1} * {2}) AS BIGINT))]"
     else:
-        index = f"({{1}} - 1) * {fraction_sql}"
+        index = "({1} - 1) * {2}"
         lower, upper = (f"{{0}}[CAST({mode}({index}) AS BIGINT) + 1]" for mode in ("floor", "ceil"))
         step = scale_interval("gap", "*", "weight") if value.type.name == "interval" else "gap * weight"
         step = f"invoke(lambda gap, weight: {step}, {upper} - {lower}, {index} % 1)"
         pattern = f"if({index} % 1 = 0, {lower}, {lower} + {step})"
-    clauses = replace(clauses, order=(SortItem(value, is_descending, has_nulls_first=False),))
+    clauses = replace(clauses, order=(clauses.order[0]._replace(has_nulls_first=False),))
     values = clauses.build_call("list", value.sql, is_ordered=True)
-    return format_sql(pattern, f"({values})", _translate_count(call, value))
+    return format_sql(pattern, f"({values})", _translate_count(call, value), fraction_sql)

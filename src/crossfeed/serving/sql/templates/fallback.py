@@ -141,6 +141,8 @@ def _build_scalar_call(
 
 def _build_aggregate_call(call: Call, clauses: AggregateClauses, name: str) -> Expression:
     """DuckDB applies FILTER and OVER. It also sorts, unless the aggregate or its DISTINCT needs to."""
+    if clauses.is_ordered_set and any(value.constant is None for value in call.arguments):
+        raise_unsupported(f"a direct argument of {name} that is NULL or not constant")
     arguments = _Arguments()
     argument_list = _build_argument_list(call, arguments)
     if is_sorted_in_postgres := clauses.is_distinct or clauses.is_ordered_set:

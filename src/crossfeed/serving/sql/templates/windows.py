@@ -31,11 +31,13 @@ def _translate_row_access(call: Call, *arguments: Expression) -> Expression:
         _check_positive_constant(call, arguments[1])
     value, *defaults = values = unify_representations(arguments[::2])
     offsets = [offset.sql for offset in arguments[1:2]]
-    sql = clauses.build_call(name, value.sql, *offsets, *(default.sql for default in defaults))
+    sql = clauses.build_call(
+        name, value.sql, *offsets, *(default.sql for default in defaults), is_ordered=True
+    )
     if not any(item.scale_sql for item in values):
         return value.replace_sql(sql)
     scales = [item.display_scale_sql for item in values]
-    return value.replace_sql(sql, clauses.build_call(name, scales[0], *offsets, *scales[1:]))
+    return value.replace_sql(sql, clauses.build_call(name, scales[0], *offsets, *scales[1:], is_ordered=True))
 
 
 def _check_positive_constant(call: Call, count: Expression) -> None:
