@@ -77,6 +77,12 @@ def test_input_order_reaches_distinct_on(check_queries, order):
     check_queries(f"SELECT DISTINCT ON (shipment_id) shipment_id, scan_id FROM {LATEST_FIRST} {order}")
 
 
+def test_input_order_splits_no_ties_of_a_limit(check_queries):
+    source = "(SELECT * FROM typed ORDER BY i2, b, id DESC) s"
+    rows = f"SELECT DISTINCT ON (i2, b) id FROM {source} ORDER BY i2 FETCH FIRST 1 ROW WITH TIES"
+    check_queries(f"SELECT * FROM ({rows}) t")
+
+
 @pytest.mark.parametrize(
     "call",
     [

@@ -45,6 +45,7 @@ class InputOrder:
     def order_duplicates(self, select: tree.Select) -> None:
         """Make DISTINCT ON keep the first input row among those that its ORDER BY leaves tied."""
         if not select.group_alias:
+            select.tie_key_count = len(select.order)
             select.order += self._find_source_order(select)
 
     def order_windows(self, select: tree.Select) -> None:

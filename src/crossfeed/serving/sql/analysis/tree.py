@@ -234,6 +234,7 @@ class Select:
         group_alias: Set if the rows are grouped. All clauses after `group_keys` then read the groups.
         grouping_sets: Indexes into `group_keys`. None for a plain GROUP BY.
         window_keys: The nodes that the windows partition and sort by.
+        tie_key_count: How many keys of `order` WITH TIES compares. None for all.
         window_calls: The calls over its windows.
         volatile_aggregates: The calls over its groups or windows whose inputs have a volatile call.
         set_call_count: Of the set-returning calls in the select list, or 0 without one at this level.
@@ -253,6 +254,7 @@ class Select:
     limit: Scalar | None = None
     offset: Scalar | None = None
     has_ties: bool = False
+    tie_key_count: int | None = None
     volatile_aggregates: list[Aggregate] = field(default_factory=list)
     window_calls: list[Aggregate] = field(default_factory=list)
     set_call_count: int = 0

@@ -210,8 +210,8 @@ class QueryEmitter(ScalarEmitter):
         Ties are broken by the values' `inputs`, if given, since a value may fail on a row that is dropped.
         """
 
-        def format_order() -> str:
-            items = [SortItem(rows.values[nodes.index(key.value)], *key[1:]) for key in select.order]
+        def format_order(order: Sequence[tree.SortKey] = select.order) -> str:
+            items = [SortItem(rows.values[nodes.index(key.value)], *key[1:]) for key in order]
             keys = [item.sql for item in items if not item.value.is_constant]
             if breaks_ties:  # A constant display scale would be read as the position of an output.
                 parts = list_stored_parts(value for value in inputs or rows.values if not value.is_constant)
@@ -226,7 +226,7 @@ class QueryEmitter(ScalarEmitter):
         limit, offset = (self._emit_row_count(node) for node in (select.limit, select.offset))
         if select.has_ties and limit:
             rows = rows.wrap_in_subquery(next(self._names))
-            rank = f"rank() OVER ({format_order()})"
+            rank = f"rank() OVER ({format_order(select.order[: select.tie_key_count])})"
             rows, limit = (
                 rows.append_clause(f"QUALIFY {limit} > 0 AND {rank} - {offset or 0} <= {limit}"),
                 None,
