@@ -28,6 +28,10 @@ stream to those values up to a later checkpoint of capture, and compares them wi
 
 **Limit:** A key is replayed only if it differed at the first read. A counter can be too high by exactly its increments until that read.
 
+The first version reported a correct row under a load with `HPEXPIRE`, although it replayed twice: even a primary hides an expired field before it deletes it. A field that
+either side lacks is no longer compared, since capture's own reads omit it too. A wrong one that is being incremented exists, and the reads find one that is not being written.
+Test: `test_last_logged_value_is_compared_unless_a_read_may_have_hidden_an_expired_field`.
+
 The developer also found that the wait for capture never ended if the replication ID changed during it. It now reads the heads again.
 
 **Tests:** `tests/sources/valkey/test_replay.py`, `test_replay_has_the_rows_of_every_primary_at_a_checkpoint`, `test_head_check_of_verify_passes_after_a_promotion`

@@ -38,7 +38,6 @@ from crossfeed.sources.warehouse import coalesce_tables
 from crossfeed.storage.records import Cursor
 
 _NET_LOG_CONFIRMATION_COUNT = 4
-_REPLAY_COUNT = 2  # A read from a replica omits an expired field just before the log deletes it.
 _DESCRIPTIONS = {
     "missing": "in the source but not in the mirror",
     "extra": "in the mirror but not in the source",
@@ -104,10 +103,9 @@ class MirrorCheck:
             f"ANTI JOIN suspects ON {self._format_key_match('first_suspects')}"
         )
         rows = self._database.sql(query).to_arrow_table().rename_columns(list(self._table.key_names))
-        for _ in range(_REPLAY_COUNT):
-            if not rows.num_rows:
-                return
-            rows, logged = find_wrong_logged_rows(self._source, self._table, rows, cursor, log, stall_timeout)
+        if not rows.num_rows:
+            return
+        rows, logged = find_wrong_logged_rows(self._source, self._table, rows, cursor, log, stall_timeout)
         part = RowDifferences(missing=rows[:0], extra=rows[:0], changed=rows, changed_stored=logged)
         insert_rows(self._database, "suspects", self._build_suspects(part))
 

@@ -38,6 +38,11 @@ def find_wrong_logged_rows(
     logged_rows, names = logged.rows.filter(logged.operations == Operation.UPSERT), table.arrow_schema.names
     row_indexes, slots = match_keys(logged_rows)
     source_rows, logged_rows = index.read_rows(names, slots), logged_rows.take(row_indexes)
-    is_equal = list(map(compare_arrays, get_arrays(source_rows, names), get_arrays(logged_rows, names)))
-    differs = ~np.all(is_equal, axis=0)
+    pairs = zip(get_arrays(source_rows, names), get_arrays(logged_rows, names), strict=True)
+    # A NULL proves nothing, because a read on either side omits an expired field before the log deletes it.
+    masks = [
+        np.logical_and(values.is_valid(), others.is_valid()) & ~compare_arrays(values, others)
+        for values, others in pairs
+    ]
+    differs = np.any(masks, axis=0)
     return source_rows.filter(differs), logged_rows.filter(differs)
