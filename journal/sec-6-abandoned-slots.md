@@ -11,8 +11,11 @@ Known from the manual, apart from the removed shard. Each case retained WAL unti
 The previous URL can lead to the new database, as after a change of DNS, so its identity is checked before the drop.
 The tester of the cluster's fixes saw that slot names are server-wide, so the first version dropped the new slot if both databases were on one server.
 The drop now leaves a slot of another database alone.
-Not covered, since the previous URL is unknown or has the same identity: a URL that is replaced while capture is stopped, and a physical clone.
-The first has an expected failure, `test_slot_is_released_after_a_url_is_replaced_while_stopped`.
+A physical clone has the same identity, so it is told apart by its server's start time, which is read before and after that of the new server.
+
+Not covered: a URL that is replaced while capture is stopped. Capture logs the previous database, but has no credentials for it. Three fixes were rejected.
+Storing them would put secrets in etcd. Storing only the address would send the new password to a host that may have a new owner, or that a writer of etcd chose.
+Refusing the file would break the documented restart with a new primary's URL. This has an expected failure, `test_slot_is_released_after_a_url_is_replaced_while_stopped`.
 Tests: `tests/cli/test_removed_shards.py`.
 
 **The load program:** `operations_load.py` can kill the pipeline before a shard's removal is applied. It then counts the refusal "shard 1 has left the file"

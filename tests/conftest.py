@@ -35,6 +35,12 @@ LOGGED_ERROR_PATTERN = re.compile(r"^\S+ [\d:,]+ (?:ERROR|CRITICAL) .{0,300}", r
 REPORTED_ERROR_COUNT = 20
 
 
+@pytest.fixture
+def long_etcd_timeout(monkeypatch):
+    """Nodes repeat a request that a busy disk has delayed, but a test's own client would fail."""
+    monkeypatch.setattr("crossfeed.storage.etcd_client._TIMEOUT", 60.0)
+
+
 def pytest_addoption(parser):
     parser.addoption(
         "--server",

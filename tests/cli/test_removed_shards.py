@@ -1,9 +1,13 @@
 """No slot or publication stays in a database that has left the configuration."""
 
 import json
+import subprocess
 
 import pytest
 
+from crossfeed.cluster.capture.identity import is_other_server
+from crossfeed.config.sources import PostgresConfig
+from crossfeed.sources.registry import create_source
 from crossfeed.testbed.servers import PostgresServer
 from tests.cli.support import execute_sql, list_replication_objects, run_command, write_config
 from tests.rebuild.support import ObservedPipeline
@@ -137,3 +141,28 @@ def test_urls_are_swapped_without_a_free_slot(tmp_path):
             write_shards(urls[::-1])
             assert pipeline.reload()
             pipeline.wait_for(lambda: pipeline.read_generations("ids", "east") == [2, 2])
+
+
+def test_slot_is_released_after_a_reload_with_a_physical_clone(tmp_path):
+    def write_url(url):
+        return write_config(tmp_path, {"east": url}, {"ids": "SELECT id FROM east.orders"})
+
+    def create_connector(url):
+        return create_source("east", 0, PostgresConfig(type="postgres", urls=[url]), "id")
+
+    with PostgresServer(tmp_path / "original") as original:
+        execute_sql(original.url, "CREATE TABLE orders (id int PRIMARY KEY)")
+        original.stop()
+        subprocess.run(["cp", "-a", tmp_path / "original", tmp_path / "clone"], check=True)
+        original.start()
+        assert not is_other_server(*map(create_connector, (original.url, f"{original.url}?sslmode=prefer")))
+        with (
+            PostgresServer(tmp_path / "clone") as clone,
+            ObservedPipeline(write_url(original.url), worker_count=1) as pipeline,
+        ):
+            execute_sql(clone.url, "INSERT INTO orders VALUES (7)")
+            pipeline.wait_for_status("ids", "fresh")
+            write_url(clone.url)
+            assert pipeline.reload()
+            pipeline.wait_for(lambda: not list_replication_objects(original.url))
+            pipeline.wait_for(lambda: pipeline.query("SELECT id FROM ids") == [(7,)])

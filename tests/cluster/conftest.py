@@ -20,6 +20,6 @@ def minio(tmp_path_factory):
 
 
 @pytest.fixture
-def cluster(tmp_path, etcd, minio, create_database):
+def cluster(tmp_path, etcd, minio, create_database, long_etcd_timeout):
     with NodeCluster(tmp_path, etcd, minio, {"east": create_database()}) as cluster:
         yield cluster

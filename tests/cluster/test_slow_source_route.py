@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from crossfeed.cluster.capture.role import _ActiveCapture
-from crossfeed.cluster.lease import LEASE_DURATION
+from crossfeed.cluster.lease import get_lease_duration
 from crossfeed.config.pipeline import Config
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.records import LeaseRecord
@@ -49,8 +49,7 @@ def test_session_that_returns_no_batch_makes_its_lease_probe_the_route(silent_se
     assert [call.kwargs for call in calls] == [{"is_behind": True}] * is_behind
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/limit-9-slow-route-to-source.md")
 def test_lease_of_one_of_many_shards_expires_within_10_seconds():
     source = {"type": "postgres", "urls": [f"postgresql://host/db{index}" for index in range(200)]}
     config = Config(storage={"url": "data"}, sources={"east": source}, views={"ids": {"sql": VIEWS["ids"]}})
-    assert LEASE_DURATION * config.polling_scale < 10
+    assert get_lease_duration(config.polling_scale) < 10

@@ -52,7 +52,7 @@ def objects(request, tmp_path):
 
 
 @pytest.fixture(params=["sqlite", "etcd"])
-def metadata(request, tmp_path):
+def metadata(request, tmp_path, long_etcd_timeout):
     if request.param == "sqlite":
         return SqliteMetadataStore(tmp_path / "metadata")
     return EtcdMetadataStore(request.getfixturevalue("etcd").urls, tmp_path.name)

@@ -38,6 +38,8 @@ HANDOVER_DELAY = 1.0
 """How long a process waits after `abandon` before it competes again, so that a standby wins."""
 _RENEWAL_INTERVAL = 0.5
 _POLL_INTERVAL = 0.2
+_MAX_LEASE_DURATION, _MAX_RENEWAL_INTERVAL, _MAX_POLL_INTERVAL = 7.0, 2.0, 1.0
+"""With any `time_scale`, a takeover then takes under 10 s, and a lease outlasts a stall of 5 s."""
 _MAX_STORE_WAIT = 1.0
 _RENEWAL_ERROR_DELAY = 5.0
 """Longer than an election in etcd."""
@@ -77,6 +79,10 @@ def _get_standby_key(lease_key: str) -> str:
     return f"{lease_key}-standby"
 
 
+def get_lease_duration(time_scale: float) -> float:
+    return min(LEASE_DURATION * time_scale, _MAX_LEASE_DURATION)
+
+
 def get_min_tenure(move_count: int) -> float:
     """Return how long a holder is exempt from moves for slowness, after `move_count` of them in a row."""
     return min(_FIRST_TENURE * _TENURE_FACTOR ** min(move_count - 1, 9), _MAX_TENURE) if move_count else 0.0
@@ -104,6 +110,7 @@ class Lease:
         self._metadata = metadata
         self._key = key
         self._time_scale = time_scale
+        self._duration = get_lease_duration(time_scale)
         self._store = store
         self._measure_delay = measure_delay
         self._check_pipeline = check_pipeline
@@ -131,7 +138,7 @@ class Lease:
     def is_overdue(self) -> bool:
         """Return whether another process may have taken over, unknown to this one."""
         is_being_compared = 1 < len(self._slow_delays) < _PROMPT_PROBE_COUNT
-        return is_being_compared or time.monotonic() - self._renewed_at >= LEASE_DURATION * self._time_scale
+        return is_being_compared or time.monotonic() - self._renewed_at >= self._duration
 
     def get_renewal_error(self) -> str | None:
         """Return why the metadata store has accepted no renewal for `_RENEWAL_ERROR_DELAY` seconds."""
@@ -158,7 +165,7 @@ class Lease:
                 if entry and entry.revision != seen_revision:
                     seen_revision, seen_at = entry.revision, time.monotonic()
                 held = msgspec.msgpack.decode(entry.value, type=LeaseRecord) if entry else _NO_HOLDER
-                has_expired = time.monotonic() - seen_at >= LEASE_DURATION * self._time_scale
+                has_expired = time.monotonic() - seen_at >= self._duration
                 is_free = held.is_released or has_expired or has_exited(held)
                 is_free |= held.is_offered and accepts_offer
                 if is_free or comparison.is_holder_slower(held):
@@ -187,7 +194,7 @@ class Lease:
                     _logger.warning("%s", error)
                 # The holder could not renew either, so its time starts again.
                 seen_revision = ABSENT
-            time.sleep(_POLL_INTERVAL * self._time_scale)
+            time.sleep(min(_POLL_INTERVAL * self._time_scale, _MAX_POLL_INTERVAL))
 
     def _monitor_store(self, store: ObjectStore) -> None:
         while not self._has_ended.wait(_RENEWAL_INTERVAL / 2 * self._time_scale):
@@ -233,7 +240,7 @@ class Lease:
 
     def _renew_periodically(self) -> None:
         try:
-            while not self._has_ended.wait(_RENEWAL_INTERVAL * self._time_scale):
+            while not self._has_ended.wait(min(_RENEWAL_INTERVAL * self._time_scale, _MAX_RENEWAL_INTERVAL)):
                 value, started_at = self._record.value, time.monotonic()
                 self._record.write(
                     replace(

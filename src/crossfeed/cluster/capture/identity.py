@@ -80,6 +80,17 @@ def is_url_edited(url: str, record: CaptureRecord) -> bool:
     return record.checkpoint is not None and record.url_digest not in ("", _digest_url(url))
 
 
+def is_other_server(previous: Source, current: Source) -> bool:
+    """Return whether the URLs provably lead to different servers, which may be clones.
+
+    A restart also changes the locations, so those of `previous` are read before and after the others.
+    """
+    if _digest_url(previous.context.url) == _digest_url(current.context.url):
+        return False
+    before, other, after = (source.fetch_identity([]).locations for source in (previous, current, previous))
+    return before == after and before.isdisjoint(other)
+
+
 def compute_url_digests(source: Source) -> tuple[int, ...]:
     """Return the `CaptureRecord.url_digests` of a session of `source`. A store with slots needs none."""
     urls = () if source.has_replication_slots else source.context.config.urls

@@ -18,6 +18,7 @@ from crossfeed.cluster.capture.identity import (
     create_previous_source,
     drop_logs_of_moved_shards,
     find_previous_url,
+    is_other_server,
     is_url_edited,
     store_database_id,
     verify_identity,
@@ -323,6 +324,8 @@ class _ActiveCapture:
             while not is_obsolete():
                 try:
                     # The previous URL may lead to the new database.
+                    if previous_id == database_id and not is_other_server(source, self._source):
+                        return
                     if source.fetch_identity([]).database_id == previous_id and not is_obsolete():
                         source.drop(keeps_other_databases=True)
                     return
@@ -335,8 +338,16 @@ class _ActiveCapture:
         urls, previous_id = self._source.context.config.urls, self._record.value.database_id
         moved = create_previous_source(self._source, self._record.value)
         previous = moved or self._last_opened_source
-        if previous.context.url != self._source.context.url and previous_id not in ("", database_id):
+        is_other_database = previous_id not in ("", database_id)
+        may_be_clone = previous.has_replication_slots and previous_id == database_id and not moved
+        if previous.context.url != self._source.context.url and (is_other_database or may_be_clone):
             threading.Thread(target=drop_log, args=(previous,), daemon=True).start()
+        elif is_other_database and previous.has_replication_slots:
+            _logger.warning(
+                "the URL of %s is not known any more. Drop its slot and publication named crossfeed_%s_*",
+                previous_id,
+                self._node.storage.pipeline_id,
+            )
         self._last_opened_source = self._source
 
     def _get_tables(self, views: ViewSnapshot) -> list[TableSchema]:
