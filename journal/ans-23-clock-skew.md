@@ -15,3 +15,6 @@ changes.
 
 **Test:** `test_capture_clock_that_is_ahead_does_not_end_the_wait`,
 `test_clock_keeps_the_precision_of_the_shortest_round_trip`
+
+**Remainder:** An independent tester started a gateway with a slow clock while no coordinator ran. It used its own clock, and showed `fresh` with a lag of 0. Until its first sample, a gateway now
+shows an infinite lag, and so never `fresh`. That also costs a gateway with a right clock its figure. Test: `test_gateway_that_has_not_read_the_coordinators_clock_has_no_bound_on_the_lag`.

@@ -53,6 +53,15 @@ def test_version_without_a_time_has_no_bound_on_its_lag(gateway):
     assert "is behind by an unknown time" in warnings[0]
 
 
+def test_gateway_that_has_not_read_the_coordinators_clock_has_no_bound_on_the_lag(gateway):
+    gateway.database.set_status(build_status(complete_at=1e10))  # The gateway's own clock is behind that.
+    sql = "SELECT DISTINCT s.lag_seconds, v.lag_seconds, v.status FROM crossfeed.shards s, crossfeed.views v"
+    with gateway.connect() as connection:
+        assert connection.execute(sql).fetchall() == [(0, 0, "fresh")]
+        gateway.context.is_time_known = lambda: False
+        assert connection.execute(sql).fetchall() == [(float("inf"), float("inf"), "lagging")]
+
+
 def test_backfilling_view_fails_with_its_progress_and_has_no_positions(gateway):
     gateway.database.set_status(build_status("new", None, "3 of 8 chunks"))
     with gateway.connect() as connection:

@@ -11,6 +11,7 @@ class CoordinatorClock:
 
     def __init__(self) -> None:
         self._offset = time.time() - time.monotonic()
+        self.has_sample = False
 
     def get_time(self) -> float:
         return time.monotonic() + self._offset
@@ -18,3 +19,4 @@ class CoordinatorClock:
     def add_sample(self, sent_at: float, coordinator_time: float, received_at: float) -> None:
         """Make the smallest correction that puts `coordinator_time` between the two monotonic times."""
         self._offset = min(max(self._offset, coordinator_time - received_at), coordinator_time - sent_at)
+        self.has_sample = True

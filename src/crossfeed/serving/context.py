@@ -1,6 +1,7 @@
 """What all sessions of a gateway share."""
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from contextlib import suppress
@@ -40,6 +41,7 @@ class ReaderContext:
         query_nodes: Set if they hold the rows. The tables of `database` are then empty.
         read_head: Asks capture for the head of a shard's log. It may raise TransientError.
         get_time: The clock of `ShardStatus.complete_at`.
+        is_time_known: Whether `get_time` has been compared with that clock.
         metadata_queue: Admits queries that read no view, so that health checks do not wait behind scans.
         translation_queue: Admits the analysis and translation of large queries, which hold the GIL.
     """
@@ -51,6 +53,7 @@ class ReaderContext:
     query_nodes: QueryNodeClient | None = None
     read_head: Callable[[ShardId], Awaitable[HeadRead]] = field(kw_only=True)
     get_time: Callable[[], float] = time.time
+    is_time_known: Callable[[], bool] = lambda: True
     result_cache: ResultCache = field(default_factory=ResultCache)
     translation_cache: SizedCache[Any] = field(default_factory=lambda: SizedCache(_TRANSLATION_CACHE_BYTES))
     loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)
@@ -62,6 +65,10 @@ class ReaderContext:
     def __post_init__(self) -> None:
         self.analyzers = Analyzers(self.config, self.database.cache_directory)
         self.idle_streams = IdleStreams(self.database)
+
+    def get_latest_time(self) -> float:
+        """Return the time from which lags are computed. It is infinite if it is unknown."""
+        return self.get_time() if self.is_time_known() else math.inf
 
     async def read_heads(self, shard_ids: Iterable[ShardId]) -> dict[ShardId, HeadRead]:
         """Return the heads of those shards whose capture can be reached."""

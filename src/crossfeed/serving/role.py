@@ -160,7 +160,10 @@ def _serve_views(
 
     link = CoordinatorLink(node, handle_message, build_report)
     context = create_context(
-        read_head=lambda shard_id: link.request(ReadHead(shard_id), HeadRead), get_time=node.clock.get_time
+        read_head=lambda shard_id: link.request(ReadHead(shard_id), HeadRead),
+        get_time=node.clock.get_time,
+        # With a metadata file, the coordinator is on this machine.
+        is_time_known=lambda: node.clock.has_sample or node.config.metadata is None,
     )
     return asyncio.gather(
         link.run(),

@@ -280,7 +280,9 @@ class SnapshotReader:
             if result.later_chunks:
                 self._context.idle_streams.wait_for_capacity(self._cancellation)
         for name in sorted(references.view_names):
-            for warning in status.build_staleness_warnings(views[name].status, self._context.get_time()):
+            for warning in status.build_staleness_warnings(
+                views[name].status, self._context.get_latest_time()
+            ):
                 self._write_warning(warning)
         return result.columns, stream
 
@@ -467,7 +469,7 @@ class SnapshotReader:
         if self._settings.dialect == "duckdb":
             variables["settings"] = json.dumps(self._settings.values)
         if references.reads_status:
-            variables["status"] = status.encode_status_variable(views, self._context.get_time())
+            variables["status"] = status.encode_status_variable(views, self._context.get_latest_time())
         if references.reads_egress:
             variables["egress"] = encode_egress_variable(self._context.read_egress(), views, self._login)
         for name, value in variables.items():

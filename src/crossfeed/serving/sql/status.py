@@ -71,7 +71,7 @@ def build_staleness_warnings(status: ViewStatus, now: float) -> Iterator[str]:
 
 
 def encode_status_variable(views: ViewStates, now: float) -> str:
-    """Return the JSON behind the tables of the `crossfeed` schema."""
+    """Return the JSON behind the tables of the `crossfeed` schema. An infinite `now` becomes null."""
     rows = [
         msgspec.to_builtins(state.status)
         | {"is_published": state.is_published, "now": now, "lagging_before": now - LAGGING_THRESHOLD}

@@ -15,10 +15,12 @@ CREATE MACRO get_view_statuses() AS from_json(coalesce(getvariable('status'), '[
 }]');
 
 CREATE MACRO get_shard_lag(v, s) AS
-    if(s['is_lag_known'] AND s['complete_at'] > 0, greatest(v['now'] - s['complete_at'], 0), 'infinity'::DOUBLE);
+    if(s['is_lag_known'] AND s['complete_at'] > 0 AND v['now'] IS NOT NULL,
+        greatest(v['now'] - s['complete_at'], 0), 'infinity'::DOUBLE);
 
 CREATE MACRO get_shard_status(v, s) AS
-    if(s['status'] = 'fresh' AND s['complete_at'] < v['lagging_before'], 'lagging', s['status']);
+    if(s['status'] = 'fresh' AND s['complete_at'] < coalesce(v['lagging_before'], 'infinity'::DOUBLE),
+        'lagging', s['status']);
 
 CREATE VIEW crossfeed.shards AS
 SELECT v.name AS view_name, v.version, s.source, s.shard, s.generation, s.position,

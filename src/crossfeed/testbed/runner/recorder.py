@@ -45,7 +45,8 @@ _WAL_SQL = (
     "WHERE slot_name LIKE 'crossfeed%' AND NOT temporary"
 )
 _POSITIONS_SQL = (
-    "SELECT view_name, version, source, shard, generation, position, lag_seconds, status "
+    "SELECT view_name, version, source, shard, generation, position, "
+    "least(lag_seconds, 1e300::float8), status "  # JSON has no infinity.
     "FROM crossfeed.positions"
 )
 _POLL_INTERVAL_SECONDS = 0.1
