@@ -132,7 +132,7 @@ class TableExporter:
         return snapshot.records.get(max(filter(snapshot.is_published, builds), default=0))
 
     def _export_changes(self, log: TableLog, writer: FileWriter, view: ViewRecord) -> bool:
-        """Commit the layers since the table's last version. Return false if they are not available."""
+        """Commit the layers since the table's last version. Return false if they or its files are lost."""
         head = self._record.value.head
         if head is None or head.build != view.build:
             return False
@@ -140,6 +140,7 @@ class TableExporter:
         # After a failure from here on, the view would not match the head, and is loaded again.
         flat_view, self._flat_view = self._flat_view, None
         try:
+            log.check_files()
             edit, deleted = TableEdit(writer, log.head.files), []
             _, layers = read_added_layers(self._storage.objects, view.manifest, [head.manifest])
             if layers:

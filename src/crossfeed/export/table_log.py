@@ -48,6 +48,7 @@ from crossfeed.export.location import (
     is_uncommitted,
     parse_file_version,
 )
+from crossfeed.model.concurrency import map_concurrently
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.encoding import encode_header, read_header
 from crossfeed.storage.export_record import ExportedVersion, ExportRecord
@@ -55,6 +56,7 @@ from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import ViewRecord
 
 _CHECKPOINT_INTERVAL = 10
+_CHECKED_FILE_COUNT = 16
 # Only this many checkpoints per retention period are remembered, and each costs one listing when it expires.
 _COLLECTION_COUNT = 8
 _LOG_FILE_PATTERN = re.compile(rf"{LOG_DIRECTORY}/(\d{{20}})\.")
@@ -96,6 +98,7 @@ class TableLog:
         self._get_retention_time = get_retention_time
         self._checkpoints: list[_Checkpoint] = []
         self._collected_number = 0
+        self._unchecked_names: set[str] = set()
         self._last_published: _Checkpoint | None = None  # It need not have a checkpoint file.
         self._unpublished_commit: bytes | None = None
         self._claim_location()
@@ -114,6 +117,14 @@ class TableLog:
     def is_intact(self) -> bool:
         """Return whether the location still holds this table."""
         return self._location.is_owned_by(self._record.value.table_id)
+
+    def check_files(self) -> None:
+        """Raise `ObjectNotFoundError` if a file of `head` is missing. Each call checks the next few."""
+        assert self.head is not None
+        live_names = {name for file in self.head.files for name in file.list_object_names()}
+        names = sorted(self._unchecked_names & live_names or live_names)
+        map_concurrently(lambda name: self.store.get(name, 0, 1), names[:_CHECKED_FILE_COUNT])
+        self._unchecked_names = set(names[_CHECKED_FILE_COUNT:])
 
     def create_file_id(self) -> UUID:
         """Return the id of one more file for the next version."""

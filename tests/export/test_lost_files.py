@@ -1,0 +1,24 @@
+"""Files of a table's last version are deleted by another program."""
+
+import pytest
+
+from crossfeed.export.data_files import FileLimits
+from crossfeed.export.exporter import TableExporter
+from crossfeed.export.location import TableLocation
+from tests.export.readers import count_text_rows, read_with_deltalake
+from tests.export.views import RandomView
+
+
+@pytest.mark.parametrize("export", ["directory", "s3"], indirect=True)
+@pytest.mark.parametrize("prefix", ["part", "deletion_vector"])
+def test_table_that_has_lost_a_file_is_rewritten(storage, export, prefix):
+    view = RandomView(storage)
+    exporter = TableExporter(storage, "view", export, 1, FileLimits(row_count=10))
+    for insert_count, delete_count in ((100, 0), (0, 1)):
+        view.commit_changes(insert_count, delete_count=delete_count)
+        exporter.export_latest_version()
+    location = TableLocation(export)
+    location.store.delete([max(name for name in location.list_files() if name.startswith(prefix))])
+    for _ in range(2):  # The table has more files than one call checks.
+        exporter.export_latest_version()
+    assert count_text_rows(read_with_deltalake(export)) == count_text_rows(view.expected[view.version])
