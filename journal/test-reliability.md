@@ -46,3 +46,16 @@ the transactions have one row, so it need not change a view. That it did not is 
 
 The planted capture now goes on acknowledging until the slot has confirmed 100 lost changes, where the test at afdb2f6 lost up to three seconds of 400 a second. The test's
 fault, load, seed and assertion are unchanged.
+
+## Races that a review of the tests found
+
+None of these had failed in CI.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| A test could pause a capture or an exporter that held SQLite's write lock, which blocks every other role | 1 of 400 pauses of an idle capture | `pause_processes` holds that lock until they have stopped |
+| A connector that was first imported during a `monkeypatch` kept the patched function | A later Valkey test failed in a run of selected tests | Connectors are imported before the first test |
+| `Path.resolve` raises for a descriptor that another thread is closing | 9 of 3,000 calls of `count_spool_files` beside such a thread | That descriptor is skipped |
+| A compactor that started after a test had emptied etcd created the next pipeline itself | The test failed with that start delayed by 10 s | It waits for the compactor |
+| A Valkey test did not wait for the gossip about a new replica, or repeat an abandoned `CLUSTER FAILOVER` | Not reproduced | It does both, like its neighbours |
+| `write_bytes` briefly truncated a file that a test expects the gateway to find complete | Not reproduced | The file is overwritten in place |

@@ -1,9 +1,11 @@
+import pkgutil
 import re
 from contextlib import suppress
 
 import pytest
 from hypothesis import HealthCheck, settings
 
+from crossfeed.sources.registry import _CONNECTOR_CLASSES
 from crossfeed.testbed.servers import MongoServer, PostgresServer, ValkeyServer
 
 # The same examples on every run, and no failure that depends on the machine's speed.
@@ -63,6 +65,13 @@ def pytest_configure(config):
 
 def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: [not item.nodeid.startswith(f"tests/{path}") for path in SLOW_PATHS])
+
+
+@pytest.fixture(scope="session", autouse=True)
+def import_connectors():
+    """A module that is first imported during a `monkeypatch` would keep the patched names that it imports."""
+    for name in _CONNECTOR_CLASSES.values():
+        pkgutil.resolve_name(name)
 
 
 @pytest.hookimpl(wrapper=True)

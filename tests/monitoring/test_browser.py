@@ -4,7 +4,7 @@ import os
 import re
 import subprocess
 import sys
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, suppress
 
 import psutil
 from playwright.sync_api import expect
@@ -13,6 +13,7 @@ from crossfeed.testbed.faults.hosts import CrossfeedNode
 from crossfeed.testbed.servers import EtcdCluster, PostgresServer
 from crossfeed.testbed.servers.process import GuardedProcess
 from tests.cli.support import execute_sql, write_config
+from tests.pausing import pause_processes
 from tests.waiting import wait_until
 
 HEALTHY_SUMMARY = "All views are within 60 s"
@@ -24,15 +25,6 @@ def find_process(parent, word):
             if word in (process.name(), *process.cmdline()):
                 return process
     raise AssertionError(f"no process has {word!r} in its command")
-
-
-@contextmanager
-def pause_process(process):
-    process.suspend()
-    try:
-        yield
-    finally:
-        process.resume()
 
 
 def test_demo_page_shows_each_failure_for_what_it_is(page, tmp_path, request):
@@ -51,12 +43,12 @@ def test_demo_page_shows_each_failure_for_what_it_is(page, tmp_path, request):
     find_process(parent, "worker").kill()
     expect(page.locator("#events")).to_contain_text(re.compile("worker joined.*worker lost"))
     expect(page.locator("#roles")).to_contain_text(re.compile("worker2 of 2complete[1-9]"))
-    with pause_process(find_process(parent, "gateway")):
+    with pause_processes(find_process(parent, "gateway")):
         expect(summary).to_contain_text("no gateway")
         expect(page.locator("#roles")).to_contain_text("gateway0 of 1missing")
-    with pause_process(find_process(parent, "valkey-server")):
+    with pause_processes(find_process(parent, "valkey-server")):
         expect(page.locator("#errors")).to_contain_text("source 'crm'")
-    with pause_process(find_process(parent, "warehouse")):
+    with pause_processes(find_process(parent, "warehouse")):
         find_process(parent, "coordinator").kill()
         expect(summary).to_contain_text("no capture node is running for source 'warehouse'")
         expect(page.locator("#events")).to_contain_text("worker lost")

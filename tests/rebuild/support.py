@@ -5,7 +5,6 @@ import signal
 import subprocess
 import sys
 from collections import Counter
-from contextlib import contextmanager
 
 import psycopg
 
@@ -14,6 +13,7 @@ from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import CaptureRecord, ShardId, read_view_snapshot
 from crossfeed.testbed.pipeline import Pipeline
+from tests.pausing import pause_processes
 from tests.waiting import wait_until
 
 
@@ -96,17 +96,8 @@ class ObservedPipeline(Pipeline):
     def list_builds(self, view_name):
         return [item.build for item in self.read_views().catalog.definitions if item.name == view_name]
 
-    @contextmanager
     def pause_role(self, role):
-        processes = self.get_role_processes()[role]
-        for process in processes:
-            process.suspend()
-        try:
-            yield
-        finally:
-            for process in processes:
-                if process.is_running():
-                    process.resume()
+        return pause_processes(*self.get_role_processes()[role])
 
 
 def drop_slot(url):

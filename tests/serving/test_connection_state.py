@@ -2,6 +2,7 @@
 
 import gc
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import psycopg
@@ -83,8 +84,10 @@ def test_session_can_have_the_documented_number_of_cursors(connection):
 
 
 def count_spool_files(gateway):
-    directory = str(gateway.database.cache_directory)
-    paths = map(str, (path.resolve() for path in Path("/proc/self/fd").iterdir()))
+    directory, paths = str(gateway.database.cache_directory), []
+    for link in Path("/proc/self/fd").iterdir():
+        with suppress(FileNotFoundError):  # Another thread has closed the descriptor.
+            paths.append(str(link.readlink()))
     return sum(path.startswith(directory) and path.endswith("(deleted)") for path in paths)
 
 

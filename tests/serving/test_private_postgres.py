@@ -174,7 +174,8 @@ def zero_cast_page(directory):
 
 def flip_operator_names(directory):
     [path] = directory.glob("base/*/2617")
-    path.write_bytes(path.read_bytes().replace(b">" + bytes(63), b"<" + bytes(63)))
+    with path.open("r+b") as file:  # A concurrent check must not find the file truncated.
+        file.write(path.read_bytes().replace(b">" + bytes(63), b"<" + bytes(63)))
 
 
 @pytest.mark.parametrize("damage_directory", [zero_cast_page, flip_operator_names])

@@ -498,12 +498,12 @@ def test_primary_without_its_write_quorum_holds_no_other(tmp_path):
 def test_failover_after_deletes_needs_no_scan(cluster):
     pair, primary = next(iter(cluster.owners.items()))
     standby = cluster.add_replica(primary)
+    wait_until(lambda: all(standby.node_id not in read_primary_ids(node) for node in cluster.nodes))
     with start_replica(primary.url, TABLES) as replica:
         replica.catch_up()
         generation = replica.checkpoint.position.generation
         primary.client.delete(list_keys(pair)[2])
-        run_commands(standby.client, "CLUSTER FAILOVER")
-        wait_until(lambda: standby.client.info("replication")["role"] == "master")
+        wait_until(lambda: try_planned_failover(standby.client))
 
         def resume_capture():
             with suppress(TransientError):
