@@ -59,3 +59,4 @@ None of these had failed in CI.
 | A compactor that started after a test had emptied etcd created the next pipeline itself | The test failed with that start delayed by 10 s | It waits for the compactor |
 | A Valkey test did not wait for the gossip about a new replica, or repeat an abandoned `CLUSTER FAILOVER` | Not reproduced | It does both, like its neighbours |
 | `write_bytes` briefly truncated a file that a test expects the gateway to find complete | Not reproduced | The file is overwritten in place |
+| In `drop_slot`, the wait of `pg_terminate_backend` failed with "Operation not permitted" | Seen once. That another user's process had reused the PID is inferred: `pid_max` was 32,768 | That error is ignored, and the drop is still repeated until it succeeds |

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 from collections import Counter
+from contextlib import suppress
 
 import psycopg
 
@@ -105,7 +106,9 @@ def drop_slot(url):
     condition = "FROM pg_replication_slots WHERE database = current_database()"
 
     def try_drop_slot():
-        connection.execute(f"SELECT pg_terminate_backend(active_pid, 1000) {condition} AND active")
+        # The wait fails with EPERM if another user's process reuses the PID of the terminated backend.
+        with suppress(psycopg.errors.InternalError_):
+            connection.execute(f"SELECT pg_terminate_backend(active_pid, 1000) {condition} AND active")
         try:
             return connection.execute(f"SELECT pg_drop_replication_slot(slot_name) {condition}").fetchall()
         except psycopg.errors.ObjectInUse:
