@@ -40,3 +40,16 @@ since DuckDB cannot format its tree. That also ended the session of such a query
 value in each row takes 2.6 GB before Arrow refuses it. Only a process for each query would bound everything.
 
 **Test:** tests/serving/test_value_memory.py. `test_concatenation_beyond_the_memory_limit_is_refused` is expected to fail.
+
+## The bound on growth canceled sorts, and every query beside them
+
+**Found by:** the independent tester of the query fixes. With `memory_limit = "4GB"`, a window over 28M rows failed with 53200, and so did a concurrent query of constant state.
+
+**Cause:** The watchdog charged all growth to every running query, including the memory that DuckDB counts and would spill at its own limit.
+
+**Fix:** Counted memory raises the limit on the process, by at most the allowed growth and to at most 80% of the machine. Subtracting it without a cap was rejected: rows, sorts and growth
+could then add up to 120% of the machine. One query is canceled first, and the others after a further quarter of the allowed growth.
+
+**Limit:** DuckDB reports no memory by query, so the choice by start time can be wrong, as for two queries that start together.
+
+**Test:** `test_growth_cancels_one_query_unless_it_continues`, `test_spillable_memory_raises_the_process_limit`

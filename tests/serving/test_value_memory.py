@@ -139,3 +139,35 @@ def test_only_queries_during_which_the_process_outgrew_its_limit_are_canceled(sm
     idle.raise_if_canceled()
     with pytest.raises(SqlError, match="grew by more than 1024 MiB"):
         earlier.raise_if_canceled()
+
+
+def _is_canceled(cancellation):
+    try:
+        cancellation.raise_if_canceled()
+    except SqlError:
+        return True
+    return False
+
+
+@pytest.mark.parametrize(("second_start_mib", "expected"), [(2300, [True, False]), (2010, [False, True])])
+def test_growth_cancels_one_query_unless_it_continues(small_gateway, second_start_mib, expected):
+    limit, queries = MemoryGrowthLimit(small_gateway.database), [Cancellation(), Cancellation()]
+    for index, process_mib in enumerate((2000, second_start_mib)):
+        queries[index].admitted_at = float(index)
+        limit.check_queries(queries, process_mib << 20)
+    for process_mib in (3400, 3500):
+        limit.check_queries(queries, process_mib << 20)
+        assert list(map(_is_canceled, queries)) == expected
+    limit.check_queries(queries, 3700 << 20)
+    assert all(map(_is_canceled, queries))
+
+
+@pytest.mark.parametrize(("max_process_mib", "failing_mib"), [(9000, 1600), (1350, 1400)])
+def test_spillable_memory_raises_the_process_limit(small_gateway, max_process_mib, failing_mib):
+    limit, query = MemoryGrowthLimit(small_gateway.database, max_process_mib << 20), Cancellation()
+    query.admitted_at = 1.0
+    for process_mib, counted_mib in ((100, 0), (1300, 1200), (1300, 0)):
+        limit.check_queries([query], process_mib << 20, counted_mib << 20)
+    assert not _is_canceled(query)
+    limit.check_queries([query], failing_mib << 20, 1200 << 20)
+    assert _is_canceled(query)

@@ -13,6 +13,7 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 from importlib import resources
 from pathlib import Path
 
@@ -154,6 +155,14 @@ def open_expression_database(limits: QueryLimits) -> duckdb.DuckDBPyConnection:
         SET enable_external_access = false;
         SET lock_configuration = true;
     """)
+
+
+@cache
+def read_default_memory_limit() -> int:
+    """Return 80% of the memory of the machine, or of the cgroup."""
+    with open_private_database() as database:
+        sql = "SELECT parse_formatted_bytes(current_setting('memory_limit'))"
+        return int(database.execute(sql).fetchall()[0][0])
 
 
 def measure_memory(cursor: duckdb.DuckDBPyConnection, tag_pattern: str = "%") -> float:
