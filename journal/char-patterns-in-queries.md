@@ -14,3 +14,7 @@ simpler, but both releases document output without trailing spaces.
 mixes lengths has lost its padding, so any other pattern on it fails with 0A000.
 
 **Test:** tests/serving/dialect/test_char_patterns.py, `test_patterns_see_the_padding_of_a_char_column`
+
+**Regression,** found by the independent tester of the query fixes: on a column of several lengths, `~ '^x[0-9]'`, `SIMILAR TO '(x|n)%'` and `LIKE ANY` of prefixes got 0A000.
+`ignores_padding` knew only words. It now accepts groups, quantifiers and classes that match no space and no end of text, and arrays of such patterns.
+Test: `test_prefix_pattern_needs_no_padding`.

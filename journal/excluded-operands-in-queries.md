@@ -14,3 +14,7 @@ arguments by NULL. Tests and logical operations on constants are folded, so that
 **Cost and limits:** A guard is evaluated twice, so one with a subquery, a volatile call or over 10 kB of SQL guards nothing. Other direct arguments that are not constant fail with 0A000.
 
 **Test:** `test_operand_that_an_earlier_one_excludes_causes_no_error`, `test_guarded_expression_causes_no_error`, `test_percentile_selects_the_row_that_postgres_does`
+
+**Regression,** found by the independent tester of the query fixes: once `coalesce('abc', s)` was folded, its cast to `date` failed at translation, in a branch that no row took.
+PostgreSQL does not fold that stable cast. In a conditional operand, a cast to a time type that fails with a data error is now evaluated per row.
+Test: `test_invalid_constant_date_fails_only_in_a_taken_branch`.

@@ -14,3 +14,7 @@ A first attempt kept the frame of `row_number`, and DuckDB refused a RANGE offse
 with EXCLUDE GROUP or TIES.
 
 **Test:** `test_input_order_reaches_distinct_on_and_windows`, `test_input_order_changes_no_peers_of_a_window`
+
+**Regression,** found by the independent tester of the query fixes: `row_number() OVER ()` over `generate_series(1, 12) k, t LIMIT 3` sorted 24M rows by the series' ordinality.
+PostgreSQL may read either side of such a join first, so windows and DISTINCT ON take no order from a first function in an inner join with a view. Outer joins and joins with
+a subquery, which may be lateral, keep the sort. Test: `test_window_over_a_series_that_is_joined_with_a_view_streams`.

@@ -3,6 +3,9 @@
 import psycopg
 import pytest
 
+from crossfeed.serving.admission import Cancellation
+from crossfeed.serving.errors import SqlError
+from crossfeed.serving.watchdog import MemoryGrowthLimit
 from tests.serving.gateway import Gateway
 from tests.serving.shards import ShardedGateway
 
@@ -49,3 +52,13 @@ def test_limit_ends_a_large_series(connection):
     connection.execute("SET statement_timeout = '2s'")
     sql = f"SELECT g, (SELECT count(*) FROM freight) FROM generate_series(1, {10**15}) g LIMIT 1"
     assert connection.execute(sql).fetchall() == [(1, 1000)]
+
+
+@pytest.mark.xfail(strict=True, raises=SqlError, reason="memory is not measured by query")
+def test_late_growth_of_one_query_spares_a_later_query(tmp_path):
+    with Gateway(tmp_path, memory_limit="512MB") as gateway:
+        limit, growing, constant = MemoryGrowthLimit(gateway.database), Cancellation(), Cancellation()
+        growing.admitted_at, constant.admitted_at = 1.0, 2.0
+        for process_bytes in (2**30, 2**32):
+            limit.check_queries([growing, constant], process_bytes)
+    constant.raise_if_canceled()

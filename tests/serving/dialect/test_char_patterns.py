@@ -67,3 +67,26 @@ def test_padding_passes_through_subqueries_and_groups(reference, gateway, sql):
 def test_pattern_that_needs_an_unknown_padding_is_refused(gateway):
     with gateway.connect() as connection, pytest.raises(psycopg.NotSupportedError, match="several lengths"):
         connection.execute(f"SELECT code LIKE '%B' FROM {MIXED_CODES}")
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        *("~ '^A[A-C]'", "!~* '^(a|1)b?'", "~ '[0-9]+'", "SIMILAR TO '(A|1)%'", "NOT SIMILAR TO '[A-C]B%'"),
+        *("LIKE ANY (ARRAY['A%', '1%'])", "NOT LIKE ALL ('{AB%,1%}')"),
+    ],
+)
+def test_prefix_pattern_needs_no_padding(reference, gateway, condition):
+    check_equal_answers(reference, gateway, [f"SELECT code::text, code {condition} FROM {MIXED_CODES}"])
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        *("~ 'A[^B]'", "~ '(A|B)$'", "~ 'A.'", "~ 'A[[:space:]]'", "SIMILAR TO 'A|1%'", "SIMILAR TO 'A_%'"),
+        *("LIKE ANY (ARRAY['A%', '%B'])", "LIKE ANY (ARRAY['A%', code::text])"),
+    ],
+)
+def test_pattern_that_can_match_a_space_or_the_end_needs_padding(gateway, condition):
+    with gateway.connect() as connection, pytest.raises(psycopg.NotSupportedError, match="several lengths"):
+        connection.execute(f"SELECT code {condition} FROM {MIXED_CODES}")

@@ -1,5 +1,6 @@
 """Subqueries see their own outer row, and keep the order that PostgreSQL gives their input."""
 
+import psycopg
 import pytest
 
 from tests.serving.dialect.test_query_structures import check_equal_answers
@@ -173,3 +174,21 @@ def test_join_key_may_call_a_function_of_the_gateway(check_queries, key):
     check_queries(
         f"SELECT count(*) FROM scans JOIN terms ON {key.format('shipment_id')} = {key.format('id')}"
     )
+
+
+def test_window_over_a_series_that_is_joined_with_a_view_streams(unsharded_gateway, check_queries):
+    """A sort of these 1.6 * 10^12 rows could not finish."""
+    sql = "SELECT a.scan_id, k, row_number() OVER () FROM generate_series(1, 10) k, scans a, scans b LIMIT 3"
+    with unsharded_gateway.connect(options="-c statement_timeout=30s") as connection:
+        assert [row[2] for row in connection.execute(sql)] == [1, 2, 3]
+
+
+@pytest.mark.parametrize("text", ["'abc'::text", "coalesce('abc', t)", "(CASE WHEN 1 > 0 THEN 'abc' END)"])
+@pytest.mark.parametrize("type_name", ["date", "timestamptz"])
+def test_invalid_constant_date_fails_only_in_a_taken_branch(
+    unsharded_gateway, check_queries, text, type_name
+):
+    sql = f"SELECT id FROM typed WHERE CASE WHEN id {{}} -9 THEN d = {text}::{type_name} ELSE id > 1 END"
+    check_queries(sql.format("<"))
+    with unsharded_gateway.connect() as connection, pytest.raises(psycopg.errors.InvalidDatetimeFormat):
+        connection.execute(sql.format(">"))

@@ -44,12 +44,14 @@ class InputOrder:
 
     def order_duplicates(self, select: tree.Select) -> None:
         """Make DISTINCT ON keep the first input row among those that its ORDER BY leaves tied."""
-        if not select.group_alias:
+        if not (select.group_alias or _joins_function_with_view(select)):
             select.tie_key_count = len(select.order)
             select.order += self._find_source_order(select)
 
     def order_windows(self, select: tree.Select) -> None:
-        if select.group_alias or not select.window_calls or not (keys := self._find_source_order(select)):
+        if select.group_alias or not select.window_calls or _joins_function_with_view(select):
+            return
+        if not (keys := self._find_source_order(select)):
             return
         if is_presorted := all(_is_presorted(keys, item.order, item.partition) for item in select.windows):
             self._presorted_selects.add(select)
@@ -120,6 +122,24 @@ class InputOrder:
             yield key._replace(
                 value=tree.ColumnReference(key.value.type, alias, query.outputs.index(key.value))
             )
+
+
+def _joins_function_with_view(select: tree.Select) -> bool:
+    """Return whether the first source is a function in an inner join with a view, which has no order."""
+    sources = list(_list_driving_sources(select.sources))
+    has_view = any(isinstance(source, tree.TableSource) for source in sources)
+    return has_view and isinstance(sources[0], tree.FunctionSource)
+
+
+def _list_driving_sources(sources: Iterable[tree.Source]) -> Iterator[tree.Source]:
+    """Yield the leaves of `sources`, except those on the right of an outer join."""
+    for source in sources:
+        if not isinstance(source, tree.Join):
+            yield source
+        elif source.kind == "INNER":
+            yield from _list_driving_sources((source.left, source.right))
+        else:
+            yield from _list_driving_sources((source.left,))
 
 
 def _is_presorted(

@@ -8,6 +8,8 @@ from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.catalog import Catalog
 from crossfeed.serving.sql.emitter.context import Table
+from crossfeed.serving.sql.emitter.operations import find_elements
+from crossfeed.serving.sql.values.expression import Expression
 from crossfeed.serving.wire.pg_types import BOOL, BPCHAR, INT4
 
 _LENGTH_CAST_OID = 668
@@ -16,7 +18,10 @@ _ALREADY_PADDED, _UNKNOWN_LENGTH = 0, -1
 _PADDING_READER = re.compile(r"(bpchar(ic)?(n?like|regexeq|regexne)|octet_length|bpcharsend)\(bpchar\b")
 # Trailing spaces cannot change whether these match.
 _INDEPENDENT_LIKE_PATTERN = re.compile(r"(.*[^ _%\\])?%+", re.DOTALL)
-_INDEPENDENT_REGEX = re.compile(r"[\w|^]*")
+_REGEX_ATOM = r"(?:[\w-]|\[\w[\w-]*\])[*+?]?"
+_REGEX_TERM = rf"(?:{_REGEX_ATOM}|\((?:\?:)?(?:{_REGEX_ATOM}|\|)*\)[*+?]?)"
+# The second form is the translation of a SIMILAR TO pattern that ends in `%`.
+_INDEPENDENT_REGEX = re.compile(rf"(?:{_REGEX_TERM}|[|^])*|\^\(\?:{_REGEX_TERM}*\.\*\)\$")
 _CHOICE_KINDS = (tree.OperationKind.CASE, tree.OperationKind.COALESCE)
 
 
@@ -25,10 +30,23 @@ def reads_padding(node: tree.Application) -> bool:
     return bool(_PADDING_READER.match(_get_signature(node)))
 
 
-def ignores_padding(node: tree.Application, pattern: str | None) -> bool:
-    """Return whether the constant `pattern` of `node` matches regardless of trailing spaces."""
+def ignores_padding(node: tree.Application, pattern: Expression) -> bool:
+    """Return whether `pattern`, or each of its elements, is a constant that trailing spaces cannot affect."""
+    patterns = find_elements(pattern) if pattern.type.element else [pattern]
     syntax = _INDEPENDENT_LIKE_PATTERN if "like" in _get_signature(node) else _INDEPENDENT_REGEX
-    return isinstance(node, tree.FunctionCall) and pattern is not None and bool(syntax.fullmatch(pattern))
+    return patterns is not None and all(
+        item.constant is not None and syntax.fullmatch(item.constant) for item in patterns
+    )
+
+
+def is_constant_pattern(node: tree.Scalar) -> bool:
+    """Return whether `node` reads no row, so that emitting it twice has no side effect."""
+    match node:
+        case tree.Operation(kind=tree.OperationKind.ARRAY):
+            return all(map(is_constant_pattern, node.arguments))
+        case tree.FunctionCall() if node.function.name == "similar_to_escape":
+            return all(map(is_constant_pattern, node.arguments))
+    return isinstance(node, tree.Constant | tree.Parameter | tree.ServerValue)
 
 
 class PaddingResolver:

@@ -16,12 +16,18 @@ from crossfeed.serving.sql.emitter import frames, operations, short_circuits
 from crossfeed.serving.sql.emitter.columns import read_column
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
 from crossfeed.serving.sql.emitter.folding import ConstantFolder
-from crossfeed.serving.sql.emitter.padding import PaddingResolver, ignores_padding, reads_padding
+from crossfeed.serving.sql.emitter.padding import (
+    PaddingResolver,
+    ignores_padding,
+    is_constant_pattern,
+    reads_padding,
+)
 from crossfeed.serving.sql.emitter.rows import DerivedTable, Grouping, TextColumns, list_stored_parts
 from crossfeed.serving.sql.templates.fallback import build_fallback_cast
 from crossfeed.serving.sql.templates.registry import translate_call, translate_text_cast
 from crossfeed.serving.sql.templates.zoned_calls import has_instants
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call, SortItem
+from crossfeed.serving.sql.values.clock_words import contains_time
 from crossfeed.serving.sql.values.comparison import (
     build_equality_key,
     convert_to_text_numeric,
@@ -65,6 +71,7 @@ class ScalarEmitter(ABC):
         self._outer_aliases: frozenset[str] = frozenset()
         self._text_columns: dict[str, TextColumns] = {}
         self._volatile_call_count = 0
+        self._branch_depth = 0
         self._unnest_count = 0
         self._has_one_input_row = False
         self._is_in_repeated_subquery = False
@@ -168,8 +175,8 @@ class ScalarEmitter(ABC):
         text, *patterns = node.arguments
         if (
             patterns
-            and isinstance(patterns[0], tree.Constant | tree.Parameter)
-            and ignores_padding(node, self._emit_scalar(patterns[0]).constant)
+            and is_constant_pattern(patterns[0])
+            and ignores_padding(node, self._emit_scalar(patterns[0]))
         ):
             return node
         return replace(node, arguments=(self._padding.add_padding(text), *patterns))
@@ -182,7 +189,10 @@ class ScalarEmitter(ABC):
             self._conditions.update(*map(short_circuits.list_connectives, node.arguments[:-1:2]))
         while len(arguments) < len(node.arguments):
             call_count = self._volatile_call_count
+            is_branch = bool(arguments) and short_circuits.is_conditional(node)
+            self._branch_depth += is_branch
             value = self._emit_scalar(node.arguments[len(arguments)])
+            self._branch_depth -= is_branch
             if self._volatile_call_count > call_count and not short_circuits.is_connective(node):
                 value, name = convert_to_text_numeric(value), next(self._names)
                 volatile_arguments[name], value = value.sql, value.replace_sql(name)
@@ -251,7 +261,14 @@ class ScalarEmitter(ABC):
         if value.type.name in _STRING_TYPES and target.name in _STRING_TYPES:
             return replace(value, type=target, origin=None)
         if value.is_constant:
-            return self._folder.fold_cast(value, target)
+            try:
+                return self._folder.fold_cast(value, target)
+            except SqlError as error:
+                # PostgreSQL folds no stable cast, so it fails only for a row that reaches it.
+                is_stable = is_through_text and contains_time(target)
+                if not (self._branch_depth and is_stable and error.state.startswith("22")):
+                    raise
+                value = value.replace_sql(value.sql)
         if not is_through_text:
             raise_unsupported(f"a cast from {value.type.sql_name} to {target.sql_name}")
         if has_instants(value.type) and self._context.has_other_rules(self._context.time_zone):

@@ -12,10 +12,15 @@ from crossfeed.serving.wire.pg_types import BOOL
 
 _MAX_GUARD_LENGTH = 10_000  # The text doubles at each level of nesting.
 _DECIDING_CONSTANTS = {OperationKind.AND: "f", OperationKind.OR: "t"}
+_CONDITIONAL_KINDS = (*_DECIDING_CONSTANTS, OperationKind.CASE, OperationKind.COALESCE)
 
 
 def is_connective(node: tree.Scalar) -> bool:
     return isinstance(node, tree.Operation) and node.kind in _DECIDING_CONSTANTS
+
+
+def is_conditional(node: tree.Scalar) -> bool:
+    return isinstance(node, tree.Operation) and node.kind in _CONDITIONAL_KINDS
 
 
 def list_connectives(node: tree.Scalar) -> Iterator[tree.Scalar]:
