@@ -7,9 +7,9 @@
 **Cause:** Another shard's slot was dropped only if that shard had no log, or one in a database with another identifier. Clones share the identifier, so
 the shard that started its new log first was never released.
 
-**Fix:** A slot is also dropped if its shard's log is from that shard's present URL, and has other locations.
+**Fix:** A slot is also dropped if its shard's log is from that shard's present URL, and that URL provably leads to another server.
 
-**Cost:** If a URL is mistyped as another shard's, whose server has restarted since its capture last ran, that shard loses its slot and is repaired too.
+**Cost:** If that server does not answer, the slot stays until the next session, with a warning. [The first form](mistyped-url-drops-a-slot.md) had no such proof.
 
 **Test:** `test_slot_is_dropped_once_its_shard_has_a_log_in_a_clone`
 

@@ -14,6 +14,9 @@ while a published view repairs it, or for 10 s after that view needs to. Reads f
 **Cost:** A new build no longer shares the published views' comparison.
 
 **Still open:** A running scan delays a repair that has no gap in the source's log, as after a lost segment or `verify --repair`, and another view's rebuild from that table.
-That needs connectors that end one backfill at a time. `test_repair_without_a_gap_does_not_wait_for_a_running_scan` is expected to fail.
+That needs connectors that end one backfill at a time. `test_repair_without_a_later_gap_does_not_wait_for_a_running_scan` is expected to fail.
 
 **Tests:** `test_scan_from_before_a_gap_delays_no_other_backfill`, `test_new_build_reads_a_table_after_the_repair_of_a_published_view`
+
+The tester of this fix showed one more open case: the rewrite and the new view both arrive while capture is down. The scan then starts at the checkpoint that registers the gap,
+so the repair still ends with it (over 66 s, against 7 s without the new view). No fix was tried.

@@ -56,9 +56,10 @@ def test_scan_from_before_a_gap_delays_no_other_backfill(gap_offset, expected):
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a connector ends all backfills of a table together"
 )
-def test_repair_without_a_gap_does_not_wait_for_a_running_scan():
+@pytest.mark.parametrize("table_gaps", [{}, {"orders": TableGap((1, 5), "")}])
+def test_repair_without_a_later_gap_does_not_wait_for_a_running_scan(table_gaps):
     record = start_backfills(BackfillRequest(2, TABLE), BackfillRequest(1, TABLE, 1, is_scanned=False))
-    assert not list_tables_being_scanned(record)
+    assert not list_tables_being_scanned(replace(record, table_gaps=table_gaps))
 
 
 @pytest.mark.parametrize("repair_number", [0, 1])

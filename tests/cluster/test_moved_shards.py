@@ -33,6 +33,15 @@ def create_source(urls, shard, database_id, shards_with_logs=()):
     )
 
 
+@pytest.fixture(autouse=True)
+def other_source(monkeypatch):
+    """What another shard's URL leads to: by default, another server."""
+    source = Mock(context=SimpleNamespace(url="b"))
+    source.fetch_identity.return_value = SourceIdentity(frozenset(["clone"]), "id")
+    monkeypatch.setattr("crossfeed.cluster.capture.identity._create_source_at", lambda *arguments: source)
+    return source
+
+
 def record_session(source, record):
     store_database_id(source, source.fetch_identity().database_id, record)
     record.write(replace(record.value, url_digests=compute_url_digests(source)))
@@ -96,9 +105,15 @@ def test_new_log_does_not_wait_for_a_node_with_a_local_url(tmp_path, other_urls,
     assert verify_identity(create_source(urls, 1, ""), [], own, metadata) == ""
 
 
-@pytest.mark.parametrize(("other_urls", "is_dropped"), [("ab", False), ("ba", True)])
-def test_slot_is_dropped_once_its_shard_has_a_log_in_a_clone(tmp_path, monkeypatch, other_urls, is_dropped):
-    monkeypatch.setattr("crossfeed.cluster.capture.identity._create_source_at", create_owner := Mock())
+@pytest.mark.parametrize(
+    ("other_urls", "other_location", "is_dropped"),
+    [("ab", "clone", False), ("ba", "clone", True), ("ba", "after the restart", False), ("ba", None, False)],
+)
+def test_slot_is_dropped_once_its_shard_has_a_log_in_a_clone(
+    tmp_path, other_source, other_urls, other_location, is_dropped
+):
+    other_source.fetch_identity.return_value = SourceIdentity(frozenset([other_location]), "id")
+    other_source.fetch_identity.side_effect = None if other_location else TransientError("unreachable")
     metadata = SqliteMetadataStore(tmp_path / "metadata")
     value = replace(
         CaptureRecord(1, Stream("log"), Stream("state")),
@@ -108,4 +123,19 @@ def test_slot_is_dropped_once_its_shard_has_a_log_in_a_clone(tmp_path, monkeypat
     record = OwnedRecord.acquire(metadata, ShardId("erp", 0).key, CaptureRecord, lambda _: value)
     store_database_id(create_source(other_urls, 0, "id"), "id", record)
     drop_logs_of_moved_shards(create_source("ba", 1, "id", [0, 1]), "id", metadata)
-    assert create_owner.return_value.drop.call_count == is_dropped
+    assert other_source.drop.call_count == is_dropped
+
+
+@pytest.mark.parametrize("database_id", ["", "id"])
+def test_edited_url_of_another_shards_restarted_server_is_refused(tmp_path, other_source, database_id):
+    metadata = SqliteMetadataStore(tmp_path / "metadata")
+    other, own = create_records(metadata)
+    for shard, record in enumerate((other, own)):
+        record_session(create_source("ab", shard, database_id), record)
+    other.write(replace(other.value, checkpoint=Checkpoint(Position(1, 1)), locations=frozenset("a")))
+    source = create_source("aA", 1, database_id, [0])
+    other_source.fetch_identity.return_value = source.fetch_identity()
+    with pytest.raises(TransientError, match="same"):
+        verify_identity(source, [], own, metadata)
+    other_source.fetch_identity.side_effect = TransientError("unreachable")
+    assert verify_identity(source, [], own, metadata) == database_id

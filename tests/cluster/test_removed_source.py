@@ -1,8 +1,12 @@
-"""The release of a removed source by a standby capture."""
+"""The release of a removed source or a replaced database by a standby capture."""
 
 import os
 import signal
 
+import psycopg
+
+from crossfeed.storage.owned_record import read_record
+from crossfeed.storage.records import CaptureRecord
 from tests.cli.support import list_replication_objects
 from tests.waiting import wait_until
 
@@ -28,3 +32,23 @@ def test_standby_releases_the_slot_with_the_last_credentials(cluster, create_dat
     assert cluster.run_command("apply", VIEWS).returncode == 0
     os.kill(standby.pid, signal.SIGCONT)
     wait_until(lambda: not list_replication_objects(url))
+
+
+def test_standby_releases_the_previous_database_after_its_log_was_abandoned(cluster, create_database):
+    previous_url, url = cluster.sources["east"], create_database()
+    cluster.start_all_roles(VIEWS)
+    cluster.wait_for_rows("ids", [(1,), (2,)])
+    holder = cluster.nodes[-1]
+    standby = cluster.start_node("capture", VIEWS, "--source", "east")
+    wait_until(lambda: cluster.metadata.get("leases/captures/east/0-standby"))
+    cluster.sources["east"] = url
+    with psycopg.connect(url) as writer:
+        writer.execute("SELECT pg_current_xact_id()")  # A new slot waits for this transaction.
+        for node in (standby, holder):
+            cluster.write_file(node, VIEWS)
+            os.kill(node.pid, signal.SIGHUP)
+            wait_until(lambda node=node: "has been reloaded" in node.log_path.read_text())
+        wait_until(lambda: read_record(cluster.metadata, "captures/east/0", CaptureRecord).checkpoint is None)
+        holder.kill()
+        assert list_replication_objects(previous_url)
+    wait_until(lambda: not list_replication_objects(previous_url))

@@ -17,11 +17,12 @@ import itertools
 import logging
 import re
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
 
-from crossfeed.model.errors import ConfigError, DataError, LogGapError, TransientError
+from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, LogGapError, TransientError
 from crossfeed.sources.base import Source
 from crossfeed.sources.identity import SourceIdentity, check_distinct_shards, check_shard_identities
 from crossfeed.sources.registry import create_source
@@ -77,7 +78,12 @@ def store_database_id(source: Source, database_id: str, record: OwnedRecord[Capt
 
 def is_url_edited(url: str, record: CaptureRecord) -> bool:
     """Return whether `url` differs from that of the log in `record`, other than in its credentials."""
-    return record.checkpoint is not None and record.url_digest not in ("", _digest_url(url))
+    return record.checkpoint is not None and not matches_last_url(url, record)
+
+
+def matches_last_url(url: str, record: CaptureRecord) -> bool:
+    """Return whether `url` can be that of the last session in `record`, even if its log is abandoned."""
+    return record.url_digest in ("", _digest_url(url))
 
 
 def is_other_server(previous: Source, current: Source) -> bool:
@@ -119,11 +125,17 @@ def drop_logs_of_moved_shards(source: Source, database_id: str, metadata: Metada
         other = read_record(metadata, shard_id.key, CaptureRecord)
         if other is None:
             return False
-        # A clone has the same `database_id`. So a log that is from the shard's present URL counts too.
-        urls = source.context.config.urls
-        has_own_url = shard_id.shard < len(urls) and other.url_digest == _digest_url(urls[shard_id.shard])
-        is_in_clone = has_own_url and bool(other.locations)
-        return other.checkpoint is None or other.database_id not in ("", database_id) or is_in_clone
+        if other.checkpoint is None or other.database_id not in ("", database_id):
+            return True
+        # A clone has the same `database_id`, so the server at the URL of that log is compared.
+        urls, shard = source.context.config.urls, shard_id.shard
+        if shard >= len(urls) or other.url_digest != _digest_url(urls[shard]) or not other.locations:
+            return False
+        try:
+            return is_other_server(_create_source_at(source, shard, urls[shard]), source)
+        except CrossfeedError as error:
+            _logger.warning("%s keeps the replication slot of shard %d: %s", database_id, shard, error)
+            return False
 
     try:
         if len(source.context.config.urls) > 1:
@@ -177,13 +189,25 @@ def _check_other_shards(
             has_taken_url or shard in source.list_shards_with_logs()
         )
 
+    def fetch_locations(shard: int, other: CaptureRecord) -> frozenset[str]:
+        """The stored locations may predate a restart, so an edited URL is compared with the server too."""
+        url = source.context.config.urls[shard]
+        is_edited = not matches_last_url(source.context.url, record)
+        is_current = other.checkpoint and other.url_digest == _digest_url(url)
+        if is_edited and is_current and other.database_id == identity.database_id:
+            with suppress(CrossfeedError):  # One unreachable shard must not stop another.
+                return other.locations | _create_source_at(source, shard, url).fetch_identity([]).locations
+        return other.locations
+
     name, own_shard = source.context.source_name, source.context.shard
     entries = metadata.get_prefix(f"{CAPTURE_RECORD_PREFIX}{name}/")
     for shard in range(len(source.context.config.urls)):
         if shard != own_shard and (entry := entries.get(ShardId(name, shard).key)):
             other = msgspec.msgpack.decode(entry.value, type=CaptureRecord)
             try:
-                check_distinct_shards(name, {own_shard: identity.locations, shard: other.locations})
+                check_distinct_shards(
+                    name, {own_shard: identity.locations, shard: fetch_locations(shard, other)}
+                )
             except ConfigError as error:
                 raise TransientError(error.message, error.hint) from None
             if record.checkpoint is None and is_previous_reader(shard, other):

@@ -20,6 +20,7 @@ from crossfeed.cluster.capture.identity import (
     find_previous_url,
     is_other_server,
     is_url_edited,
+    matches_last_url,
     store_database_id,
     verify_identity,
 )
@@ -135,9 +136,7 @@ class _ActiveCapture:
         )
         # The log may have to be released, with the newest credentials for its URL.
         matching = [
-            item
-            for item in earlier_configs
-            if not is_url_edited(_get_url(item, shard_id), self._record.value)
+            item for item in earlier_configs if matches_last_url(_get_url(item, shard_id), self._record.value)
         ]
         self._config = self._seen_config = matching[-1] if matching else node.config
         self._source = self._last_opened_source = self._create_source()

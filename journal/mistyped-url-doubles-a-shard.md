@@ -1,0 +1,13 @@
+# A mistyped URL doubled a restarted shard
+
+**Found by:** the independent tester of the cluster's fixes. afdb2f6 has it too.
+
+**Symptom:** Shard 1's server restarted while its capture was down, and shard 0's URL was edited to another spelling of shard 1's. The view had that shard's row twice.
+
+**Cause:** Shard 0's capture compared its locations only with shard 1's stored ones, which include the server's earlier start time.
+
+**Fix:** After an edit of its URL, a capture also queries the URL of each shard that has the same database identifier, and compares the present locations.
+
+**Limit:** If that URL is unreachable from this capture, only the stored locations are compared. Waiting would stop clusters in which each capture reaches only its own shard.
+
+**Test:** `test_edited_url_of_another_shards_restarted_server_is_refused`
