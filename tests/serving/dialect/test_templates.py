@@ -170,6 +170,8 @@ class TemplateChecker:
         pg_type = self._catalog.get_type(self._type_oids[type_name])
         column = Expression(f"a{index}", pg_type)
         needs_constant = index in TEMPLATES[signature].constant_indexes
+        # PostgreSQL refuses an ungrouped column as the direct argument of an ordered-set aggregate.
+        needs_constant |= index == 0 and signature.startswith("percentile_")
         matches = (
             texts for key, texts in CONSTANT_VALUES.items() if key[1] == index and re.match(key[0], signature)
         )
