@@ -39,3 +39,20 @@ The same method, with `--seed 72`. Every run passed its checks.
 | Most queries of PostgreSQL in a second | 75, 101, 97 | 113, 113, 114 |
 
 Only the queries of PostgreSQL differ by more than the runs do, so the 8% above did not repeat.
+
+## Commit 96757c8
+
+The same method and seed. Every run passed its checks.
+
+| | afdb2f6 | 96757c8 |
+|---|---|---|
+| Lag of orders, p50 (s) | 0.37, 0.35, 0.35 | 0.37, 0.38, 0.36 |
+| Lag of orders, p99 (s) | 1.41, 1.19, 0.91 | 1.25, 1.41, 1.32 |
+| Changes per CPU-second, without serving | 41,277, 42,635, 44,369 | 41,489, 40,641, 41,632 |
+| Capture's CPU-seconds under load | 8.0, 8.0, 7.6 | 8.4, 8.5, 8.2 |
+| The gateway's CPU-seconds under load | 35.2, 30.8, 29.4 | 32.7, 33.1, 32.1 |
+| Analysts' queries, p99 (s) | 0.57, 0.57, 0.43 | 0.68, 0.64, 0.66 |
+| Bytes from PostgreSQL per change | 253.0, 253.1, 253.1 | 253.1, 253.1, 253.1 |
+| Most queries of PostgreSQL in a second | 86, 95, 88 | 116, 114, 108 |
+
+Capture's CPU time (5%), the analysts' p99 (0.1 s) and the queries of PostgreSQL are above the old range in every run.

@@ -28,12 +28,24 @@ waits. A gateway then falls below the scenario's 10 queries a second. The 86.8 s
 ## Other phases
 
 At 67e67a2, with the matrix's options, a load average of up to 130, and a random 32 of the 63 faults of the first seven kinds each. Every sample was exact.
-The other 31, and the phase `backfill`, were not repeated.
 
 | Run | Misses of the limit of 10 s |
 |---|---|
 | `--phase compaction` | `drop-sent:capture-erp` 12.0 s. Every process's writes to MinIO had stalled from 6 s before the fault, probably on the shared disk |
 | `--access prefilter` | `partition:capture-erp` 70.6 s, which was [a bug](postponed-lookups-after-a-takeover.md). `kill` and `empty-disk` of that capture 11.1 and 11.3 s, `partition:coordinator` 11.6 s, `drop-sent:worker` and `drop-received:exporter` 10.5 s. The lag reached 8.0 s with no fault |
+
+At 91f1997, again beside other work, and with every sample exact:
+
+| Run | Result |
+|---|---|
+| `--access prefilter`, the other 31 faults | Passed, with at most 9.7 s for a Crossfeed node |
+| `--phase compaction`, the other 31 | Failed in `partition:worker`, with 22.7 s. Its ranges moved after 2.7 s, and then etcd and MinIO stalled too. Another program had just taken 40 GB of the machine's memory |
+| `--phase backfill`, 42 of the 63, one run each | Passed. Twice the backfill of 1M orders ended before the fault, so the last 24 had 3M orders and 900,000 shipments |
+
+## LIMIT-6's run with the original export client
+
+At 18b076a, with a load average of about 40, it failed in one of 23 faults. `slow:coordinator` cost 10.9 s against 10: the standby took over after 5.5 s, and its first step
+took 3.4 s. `slow-link:worker` cost 5.4 s, and during `pause:minio:90` the export lagged by 21.7 s. All 49 sampled versions and 24 of the export were exact.
 
 ## 35 faults on one machine
 

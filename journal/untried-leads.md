@@ -20,3 +20,7 @@ From the independent testers and the developers. Each is a suspicion from readin
   ignores `max_join_growth`, and an error in its `EXISTS` may not name the row.
 - **From the reviewer of tests.** `pg_terminate_backend` with a timeout failed once with EPERM in a test helper, and the stream reader makes the same call.
   Under `crossfeed run`, one of 400 pauses of a capture held SQLite's write lock, which delays every commit until it resumes.
+- **From the testers of the fixes.** `verify` during a Valkey resharding, and its buffer while capture lags. A Valkey replica that restarts from an old file during a failover.
+  PostgreSQL's probes at a connection limit. Egress and hot keys without the cache of released lookup keys. A transient EIO may cause a rebuild. A restore of etcd may
+  cause a loop of `FencedError`. Five reads got 55000 after a gateway's restart. Loading a large view may count as a running query's growth. Guards may evaluate a
+  function twice in the gateway's PostgreSQL.

@@ -7,6 +7,7 @@ import pytest
 
 from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.sources.postgres import blocked_tables, primary_monitor
+from crossfeed.sources.registry import create_source
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
@@ -331,6 +332,22 @@ def test_running_session_notices_a_second_writable_host(primary, tmp_path, monke
             promoted.execute("SELECT pg_promote()")
             with pytest.raises(TransientError, match="accept writes"):
                 replica.read_until(lambda: False)
+
+
+@pytest.mark.xfail(strict=True, raises=TransientError, reason="the previous URL names two primaries")
+def test_previous_url_with_two_writable_hosts_releases_the_slot(primary, tmp_path):
+    with create_standby(primary, tmp_path / "standby") as server, Database(server.url) as promoted:
+        url = primary.url.replace(
+            f":{primary.server.port}", f":{primary.server.port},127.0.0.1:{server.port}"
+        )
+        with primary.replicate("orders"):
+            promoted.execute("SELECT pg_promote()")
+            context = primary.source.context
+            config = context.config.model_copy(update={"urls": [url]})
+            create_source(context.source_name, context.shard, config, context.pipeline_id).drop()
+            assert not primary.fetch_value(
+                "SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical'"
+            )
 
 
 def test_running_session_notices_that_its_only_host_leads_to_a_new_primary(primary, standby, monkeypatch):
