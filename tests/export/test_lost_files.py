@@ -4,7 +4,7 @@ import pytest
 
 from crossfeed.export.data_files import FileLimits
 from crossfeed.export.exporter import TableExporter
-from crossfeed.export.location import TableLocation
+from crossfeed.export.location import TableLocation, get_commit_name
 from tests.export.readers import count_text_rows, read_with_deltalake
 from tests.export.views import RandomView
 
@@ -21,4 +21,16 @@ def test_table_that_has_lost_a_file_is_rewritten(storage, export, prefix):
     location.store.delete([max(name for name in location.list_files() if name.startswith(prefix))])
     for _ in range(2):  # The table has more files than one call checks.
         exporter.export_latest_version()
+    assert count_text_rows(read_with_deltalake(export)) == count_text_rows(view.expected[view.version])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only data files and vectors are checked")
+def test_lost_commit_is_published_again(storage, export):
+    view = RandomView(storage)
+    exporter = TableExporter(storage, "view", export, 1)
+    for _ in range(2):
+        view.commit_changes(10)
+        exporter.export_latest_version()
+    TableLocation(export).store.delete([get_commit_name(1)])
+    exporter.export_latest_version()
     assert count_text_rows(read_with_deltalake(export)) == count_text_rows(view.expected[view.version])

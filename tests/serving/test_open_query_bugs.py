@@ -62,3 +62,10 @@ def test_late_growth_of_one_query_spares_a_later_query(tmp_path):
         for process_bytes in (2**30, 2**32):
             limit.check_queries([growing, constant], process_bytes)
     constant.raise_if_canceled()
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.DataError, reason="the bound is computed in the key's type")
+def test_range_bound_may_exceed_the_type_of_its_key(connection):
+    frame = "ORDER BY n RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING"
+    sql = f"SELECT count(*) OVER ({frame}) FROM (SELECT 2147483647 AS n FROM freight LIMIT 1) t"
+    assert connection.execute(sql).fetchall() == [(1,)]
