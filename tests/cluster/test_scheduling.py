@@ -35,6 +35,23 @@ def test_time_from_a_clock_that_was_ahead_does_not_hide_later_lag(cursor_offset_
     assert {cursor.complete_at for cursor in schedule.record.cursors} == {expected_time}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a segment's time does not name its clock")
+def test_segment_from_a_clock_that_was_ahead_does_not_hide_a_backlog(tmp_path):
+    definition = ViewDefinition("view", 1, "", (), plan_sql("SELECT order_id FROM erp.orders"))
+    (shard_id,), store = definition.get_tables_by_shard(), LocalObjectStore(tmp_path)
+    log = replace(Stream("log").assign_writer(1), next_sequence=2)
+    for sequence in range(2):
+        write_segment(store, log.get_name(sequence), {}, Position(1, 2 + sequence), time.time() + 86_400)
+    capture = CaptureRecord(1, log, Stream("state"), Checkpoint(Position(1, 3), b""), time.time())
+    stored_view = StoredView.from_flat_relation("view", 1, definition.plan.columns)
+    record = ViewRecord("view", 1, 1, stored_view, cursors=(Cursor(shard_id, 0, Position(1, 1), "", 0.0),))
+
+    scheduler = Scheduler(definition, {shard_id: capture}, SegmentCache(store))
+    [cursor] = scheduler.create_schedule(record, step_size=0, is_netted=False).record.cursors
+
+    assert cursor.complete_at < time.time()
+
+
 @pytest.mark.parametrize("is_joined", [False, True])
 def test_error_of_a_table_pair_holds_only_a_view_that_reads_both(tmp_path, is_joined):
     sql = "SELECT order_id FROM erp.orders" + " JOIN erp.billing.invoices USING (order_id)" * is_joined

@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+import time
 
 import pyarrow as pa
 import pytest
@@ -53,10 +54,9 @@ class Capture:
         )
         self.views = ViewsWithLookups(Catalog(), {})
 
-    def open_session(self):
-        self.session = CaptureSession(
-            self.source, self.store, self.record, [self.table], [], self.views, self.totals, lambda _: None
-        )
+    def open_session(self, report_progress=lambda _: None, get_time=time.time):
+        arguments = (self.source, self.store, self.record, [self.table], [], self.views, self.totals)
+        self.session = CaptureSession(*arguments, report_progress, get_time)
         return contextlib.closing(self.session)
 
     def run_until(self, predicate):
@@ -84,6 +84,34 @@ def test_batch_that_is_read_during_a_failing_write_is_captured_once(orders, tmp_
     segments = [read_segment(store, name) for name in sorted(store.list_names(log.prefix))]
     tables = [read_changes(store, segment.parts["orders"].extent).rows for segment in segments]
     assert (len(segments), pa.concat_tables(tables)["id"].to_pylist()) == (log.next_sequence, [101, 102])
+
+
+@pytest.mark.parametrize("is_log_late", [True, False], ids=["late log", "no later probe"])
+def test_probe_from_before_the_clock_was_set_back_is_reported_on_the_new_clock(orders, tmp_path, is_log_late):
+    def fetch_head():
+        """The log reaches only the first head."""
+        is_probing.set()
+        may_probe.wait()
+        heads.append((heads[0][0], 1 << 62) if heads else fetch_real_head())
+        return heads[-1]
+
+    def capture_past_first_head():
+        orders.execute("UPDATE orders SET note = random()::text")
+        head = Position(*fetch_real_head())
+        capture.run_until(lambda: capture.session.has_reached(head))
+
+    capture, heads, reported_times, clock_offset = Capture(orders, tmp_path), [], [], 10**9
+    with capture.open_session(reported_times.append, lambda: time.monotonic() + clock_offset) as session:
+        fetch_real_head, session.source_session.fetch_head = session.source_session.fetch_head, fetch_head
+        started_at, may_probe, is_probing = time.monotonic(), threading.Event(), threading.Event()
+        capture.run_until(is_probing.is_set)
+        may_probe.set()
+        wait_until(lambda: session.last_probe)
+        if not is_log_late:
+            capture_past_first_head()
+        clock_offset -= 86_400
+        capture_past_first_head()
+    assert started_at - 60 < reported_times[-1] - clock_offset < time.monotonic()
 
 
 def test_failed_lookups_leave_the_session_running_and_a_reply_has_its_own_cost(orders, tmp_path):

@@ -8,6 +8,7 @@ A second thread makes each batch durable while the next one is read. A write beg
 it has succeeded, so the order above holds.
 """
 
+import math
 import threading
 import time
 from collections import deque
@@ -122,6 +123,8 @@ class CaptureSession:
         self._pending_gaps: dict[str, str] = {}
         self._is_closed = threading.Event()
         self.background_error: Exception | None = None
+        # Probes have monotonic times, because the coordinator's clock may be set while the log is late.
+        self._reached_probe_at = math.inf
         self._head_probes: deque[tuple[float, LogOffset, str]] = deque(maxlen=10_000)
         self._stored_objects: deque[StoredObject] = deque()
         self._written_prefixes: set[str] = set()
@@ -221,7 +224,8 @@ class CaptureSession:
         offset = record.checkpoint.position.log_offset
         cause = record.unknown_lag_cause
         while self._head_probes and self._head_probes[0][1] <= offset:
-            self._complete_at, _, cause = self._head_probes.popleft()
+            self._reached_probe_at, _, cause = self._head_probes.popleft()
+            self._complete_at = self._convert_to_coordinator_time(self._reached_probe_at)
         record = replace(record, unknown_lag_cause=self.source_session.describe_unknown_lag() or cause)
         if not self._has_checkpoint:
             self.requests = [item for item in self.requests if item.table.name not in record.table_errors]
@@ -249,8 +253,13 @@ class CaptureSession:
         self._write_durations = (self._write_durations[1], time.monotonic() - started_at)
         self._send_report()
 
+    def _convert_to_coordinator_time(self, monotonic_time: float) -> float:
+        """A pause between the two reads of a clock can only make the result earlier."""
+        return self._get_time() - (time.monotonic() - monotonic_time)
+
     def _send_report(self) -> None:
         self._reported_at = time.monotonic()
+        self._complete_at = min(self._complete_at, self._convert_to_coordinator_time(self._reached_probe_at))
         self._report_progress(self._complete_at)
 
     def _store_state(self, stream: Stream, update: StateUpdate) -> Stream:
@@ -295,8 +304,8 @@ class CaptureSession:
 
     def _probe_head(self) -> None:
         while not self._is_closed.is_set():
-            started_at, probed_at, head = time.monotonic(), self._get_time(), self.source_session.fetch_head()
-            self._head_probes.append((probed_at, head, self.source_session.describe_unknown_lag()))
+            started_at, head = time.monotonic(), self.source_session.fetch_head()
+            self._head_probes.append((started_at, head, self.source_session.describe_unknown_lag()))
             self.last_probe = (started_at, head)
             self._is_closed.wait(_HEAD_PROBE_INTERVAL)
 
