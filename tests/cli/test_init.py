@@ -1,5 +1,6 @@
 import datetime
 import tomllib
+from pathlib import Path
 
 import pyarrow as pa
 import pymongo
@@ -9,6 +10,7 @@ from bson import Decimal128
 from deltalake import write_deltalake
 
 from crossfeed.cli.init.arguments import parse_arguments
+from crossfeed.cli.init.writer import write_starting_config
 from crossfeed.config.loader import expand_variables
 from crossfeed.model.errors import ConfigError
 from crossfeed.testbed.clickhouse import ClickHouseServer
@@ -107,6 +109,29 @@ def test_written_config_runs_for_every_source_type(tmp_path, create_database, mo
 def test_written_view_is_not_named_like_a_catalog_table(tmp_path, create_database):
     run_command("init", f"pg={create_database()}", "--output", path := tmp_path / "crossfeed.toml")
     assert list(tomllib.loads(path.read_text())["views"]) == ["view_pg_orders"]
+
+
+def test_written_view_omits_columns_that_differ_only_in_case(tmp_path, create_database):
+    url, path = create_database(), tmp_path / "crossfeed.toml"
+    execute_sql(url, 'ALTER TABLE orders ADD "Amount" int; CREATE TABLE pairs (a int PRIMARY KEY, "A" int)')
+    execute_sql(url, "INSERT INTO pairs VALUES (1, 2); ANALYZE")
+    write_starting_config([f"erp={url}"], path)
+    text = path.read_text()
+    assert tomllib.loads(text)["views"] == {"erp_orders": {"sql": "SELECT id\nFROM erp.orders\n"}}
+    assert "Amount cannot be read" in text and "erp.pairs has no column" in text
+    assert (result := run_command("check", path)).returncode == 0, result.stdout
+
+
+def test_file_is_removed_if_the_disk_is_full(tmp_path, create_database):
+    class FullDiskPath(type(tmp_path)):
+        def open(self, mode, **options):
+            super().open(mode, **options).close()
+            return Path("/dev/full").open("w", **options)
+
+    path = FullDiskPath(tmp_path / "crossfeed.toml")
+    with pytest.raises(ConfigError, match="No space left"):
+        write_starting_config([create_database()], path)
+    assert not path.exists()
 
 
 def test_existing_file_is_not_overwritten(tmp_path, create_database):

@@ -5,7 +5,9 @@ import json
 import os
 import re
 import shlex
+from collections import Counter
 from collections.abc import Sequence
+from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
@@ -62,8 +64,11 @@ def write_starting_config(arguments: Sequence[str], path: Path) -> None:
     sections.append("# Replace these views by your joins. Each one reads a small table of its source.")
     sections += [_format_view(source) for source in sources if source.descriptions]
     try:
-        with path.open("x", encoding="utf-8") as file:
-            file.write("\n\n".join(sections) + "\n")
+        with ExitStack() as cleanup:
+            with path.open("x", encoding="utf-8") as file:
+                cleanup.callback(path.unlink)  # An incomplete file would block the next attempt.
+                file.write("\n\n".join(sections) + "\n")
+            cleanup.pop_all()
     except OSError as error:
         raise ConfigError(f"cannot create {path}: {error.strerror}") from None
     _print_summary(sources, path)
@@ -92,9 +97,15 @@ def _inspect_source(argument: SourceArgument) -> _InspectedSource:
     source, descriptions = _create_source(argument, tables), {}
     for table in tables:
         try:
-            descriptions[table.name_parts] = source.describe_table(table.name_parts)
+            description = source.describe_table(table.name_parts)
         except (ConfigError, DataError) as error:
             problems.append(str(error))
+            continue
+        if _list_column_names(description):
+            descriptions[table.name_parts] = description
+        else:
+            name = _format_table_name(argument, table.name_parts)
+            problems.append(f"table {name} has no column that a view can read")
     return _InspectedSource(argument, tables, descriptions, list(dict.fromkeys(problems)))
 
 
@@ -108,7 +119,8 @@ def _format_source(source: _InspectedSource) -> str:
         if description := source.descriptions.get(table.name_parts):
             name, row_count = _format_table_name(argument, table.name_parts), description.estimated_row_count
             summary = f"{name}, about {row_count:,} rows: {', '.join(_list_column_names(description))}"
-            for column_name, reason in description.unsupported_columns.items():
+            reasons = description.unsupported_columns | _find_ambiguous_columns(description)
+            for column_name, reason in reasons.items():
                 summary += f"\n  {_format_identifier(column_name)} cannot be read: {reason}"
             lines += ["", _format_comment(summary)] if table.declaration else [_format_comment(summary)]
         if table.declaration:
@@ -157,8 +169,16 @@ def _print_summary(sources: Sequence[_InspectedSource], path: Path) -> None:
     print(f"  crossfeed check {shlex.quote(str(path))}\n  crossfeed run {shlex.quote(str(path))}")
 
 
-def _list_column_names(description: TableDescription) -> list[str]:
+def _find_ambiguous_columns(description: TableDescription) -> dict[str, str]:
+    """Return, by name, why view SQL cannot refer to a column."""
     names = [column.name for column in description.schema.columns]
+    counts = Counter(name.lower() for name in {*names, *description.unsupported_columns})
+    return {name: "another column's name differs only in case" for name in names if counts[name.lower()] > 1}
+
+
+def _list_column_names(description: TableDescription) -> list[str]:
+    ambiguous_names = _find_ambiguous_columns(description)
+    names = [column.name for column in description.schema.columns if column.name not in ambiguous_names]
     return [_format_identifier(name) for name in names if not name.startswith("__crossfeed")]
 
 
