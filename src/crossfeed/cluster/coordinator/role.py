@@ -62,6 +62,7 @@ _OPEN_THREAD_COUNT = 8
 _MIGRATION_MESSAGE = "the view is being migrated from format 1, which needs a running worker"
 _DELETION_DELAY = 2.0
 """Lets gateways see that a build has left the catalog before its objects disappear."""
+_MAX_DELETION_DELAY = 600.0
 _logger = logging.getLogger(__name__)
 
 
@@ -208,11 +209,14 @@ class _ActiveCoordinator:
             prefixes = set(map(get_view_key, removed))
             self._storage.objects.delete([name for name in names if name.rpartition("/")[0] in prefixes])
 
-        await asyncio.sleep(_DELETION_DELAY)
-        try:
-            await asyncio.to_thread(delete_builds)
-        except TransientError as error:
-            _logger.warning("the objects of removed views stay until the next start: %s", error)
+        delay = _DELETION_DELAY
+        while True:
+            await asyncio.sleep(delay)
+            try:
+                return await asyncio.to_thread(delete_builds)
+            except TransientError as error:
+                delay = min(2 * delay, _MAX_DELETION_DELAY)
+                _logger.warning("retrying the deletion of removed views' objects in %d s: %s", delay, error)
 
 
 async def run_coordinator(
