@@ -67,6 +67,8 @@ def test_edited_view_does_not_copy_the_wrong_mirror_of_another(shop, repair_stat
     if repair_state == "started":
         catalog = replace_damaged_builds(shop.pipeline.read_views(), {1})
         OwnedRecord.acquire(metadata, CATALOG_KEY, Catalog, lambda stored: catalog)
+        with pytest.raises(TransientError, match=r"until it has been rebuilt, because .* --repair"):
+            verify_views(shop.pipeline.config_path, "first")
     shop.views["first"] = f"SELECT amount, {column_name} FROM shop.orders"
     shop.write_config()
     with shop.pipeline as pipeline:

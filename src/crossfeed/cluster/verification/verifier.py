@@ -53,14 +53,22 @@ def verify_view(
 def find_published_definition(config: Config, storage: PipelineStorage, view_name: str) -> ViewDefinition:
     views = read_view_snapshot(storage.metadata)
     sql_digest = compute_sql_digest(config, view_name)
-    for definition in reversed(views.catalog.definitions):
-        if (
-            (definition.name, definition.sql_digest) == (view_name, sql_digest)
-            and not find_reconfigured_mirrors(config, definition)
-            and not definition.is_frozen
-            and views.is_published(definition.build)
-        ):
+    published = [
+        definition
+        for definition in reversed(views.catalog.definitions)
+        if (definition.name, definition.sql_digest) == (view_name, sql_digest)
+        and not find_reconfigured_mirrors(config, definition)
+        and views.is_published(definition.build)
+    ]
+    for definition in published:
+        if not definition.is_frozen:
             return definition
+    if published:
+        raise TransientError(
+            f"view {view_name!r} cannot be verified until it has been rebuilt, "
+            f"because {published[0].freeze_cause}",
+            "Verify again once `crossfeed status` no longer shows the view as stale.",
+        )
     raise TransientError(
         f"view {view_name!r} has no published version that matches the configuration",
         "Run the pipeline with this configuration until `crossfeed status` shows a version of the view.",
