@@ -2,15 +2,18 @@
 
 import shutil
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
+from deltalake import DeltaTable
 
 from crossfeed.export.data_files import FileWriter
 from crossfeed.export.exporter import TableExporter
 from crossfeed.export.table_log import TableLog
 from crossfeed.model.errors import ConfigError, FencedError, TransientError
 from crossfeed.storage.export_record import ExportRecord, get_export_key
+from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.owned_record import OwnedRecord, read_record
 from tests.export.readers import count_text_rows, read_with_deltalake
 from tests.export.views import RandomView
@@ -112,3 +115,40 @@ def test_exporter_with_a_restored_record_keeps_the_files_of_later_versions(
             restored.export_latest_version()
         restored.record_failure("another writer")
     assert files <= list_data_files(export)
+
+
+@pytest.mark.parametrize(
+    "later_export_count",
+    [
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a copy has the same record as a successor"
+            ),
+        ),
+        1,
+    ],
+)
+def test_copy_of_a_pipeline_keeps_the_uncommitted_files_of_the_original(
+    storage, view, export, tmp_path, monkeypatch, later_export_count
+):
+    def run_copy_and_commit(*arguments):
+        patches.setattr(TableLog, "commit", fail_commit)
+        with pytest.raises(TransientError, match="No space"):
+            copy.export_latest_version()
+        commit(*arguments)
+
+    metadata = SqliteMetadataStore(tmp_path / "copied-metadata")
+    metadata.commit_transaction(
+        {}, {key: item.value for key, item in storage.metadata.get_prefix("").items()}
+    )
+    copy = TableExporter(replace(storage, metadata=metadata), "view", export, 2)
+    copy.record_failure("No space")
+    original, commit = TableExporter(storage, "view", export, 2), TableLog.commit
+    with monkeypatch.context() as patches:
+        patches.setattr(TableLog, "commit", run_copy_and_commit)
+        original.export_latest_version()
+    for _ in range(later_export_count):
+        original.export_latest_version()
+    assert set(map(Path, DeltaTable(export.url).file_uris())) <= list_data_files(export)
+    check_rows(export, view)
