@@ -59,7 +59,8 @@ class _Child:
 
     def __init__(self, arguments: Sequence[str], environment: dict[str, str], config: Config) -> None:
         self.role = arguments[0]
-        self._command = [sys.executable, "-m", "crossfeed", "node", *arguments]
+        # Without -P, a file in the working directory would replace the module of that name.
+        self._command = [sys.executable, "-P", "-m", "crossfeed", "node", *arguments]
         self._environment = environment
         self._writer = ThreadPoolExecutor(1)  # A paused node must not block the supervisor.
         self.start(config)

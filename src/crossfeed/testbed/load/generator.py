@@ -118,6 +118,7 @@ class LoadGenerator:
             for spec in self._build_writer_specs():
                 command = [
                     sys.executable,
+                    "-P",
                     "-m",
                     "crossfeed.testbed.load.writer",
                     msgspec.json.encode(spec).decode(),
