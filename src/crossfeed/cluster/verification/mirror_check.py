@@ -5,6 +5,9 @@ that the log does not write in `(P, H]` was the same in the source all that time
 mirror is wrong. A value that the log does write is replaced in a later version, whatever the mirror holds.
 So a difference is dropped exactly if the log writes that column of that row, or inserts or deletes the row.
 
+A write to a keyless table only adds or removes one copy of a row, which corrects no count. A read includes
+some of the writes in `(P, H]`, so a difference is dropped only if their inserts or their deletes cover it.
+
 A log of net changes has whole rows, which capture may build from its own, equally wrong copy. There, an
 update counts as a write only of the columns in which it differs from the mirror. That excuses a wrong
 counter too, so `replay_check` then compares the logged values of the dropped rows with the source.
@@ -33,7 +36,7 @@ from crossfeed.sources.base import Source
 from crossfeed.sources.checksums import ReadRows
 from crossfeed.sources.comparison import RowComparison, RowDifferences
 from crossfeed.sources.diff import collect_rows
-from crossfeed.sources.multisets import add_weights, build_weighted_schema
+from crossfeed.sources.multisets import WEIGHT_COLUMN, add_weights, build_weighted_schema
 from crossfeed.sources.warehouse import coalesce_tables
 from crossfeed.storage.records import Cursor
 
@@ -44,6 +47,10 @@ _DESCRIPTIONS = {
     "changed": "with other values in the mirror than in the source",
     "repeated": "in the mirror more than once",
 }
+_COVERS_COUNT_SQL = """
+    any_value(CASE kind WHEN 'missing' THEN c{0} WHEN 'extra' THEN -m{0} ELSE c{0} - m{0} END)
+    BETWEEN sum(least(weight, 0)) AND sum(greatest(weight, 0))
+"""
 
 
 class MirrorCheck:
@@ -159,9 +166,13 @@ class MirrorCheck:
                 f"w{i} AND (kind <> 'changed' OR NOT is_update OR v{i}::TEXT IS DISTINCT FROM m{i}::TEXT)"
                 for i in self._indexes
             ]
+        aggregates = [f"bool_or({condition})" for condition in conditions]
+        if not self._needed_rows.table.primary_key:
+            columns.append("weight BIGINT")
+            aggregates = [_COVERS_COUNT_SQL.format(self._names.index(WEIGHT_COLUMN.name))] * len(aggregates)
         self._database.execute(f"CREATE OR REPLACE TABLE writes ({', '.join(columns)})")
         insert_rows(self._database, "writes", coalesce_tables(self._list_writes(log)))
-        written = ", ".join(f"bool_or({condition}) AS w{index}" for index, condition in enumerate(conditions))
+        written = ", ".join(f"{aggregate} AS w{index}" for index, aggregate in enumerate(aggregates))
         keys = ", ".join(f"writes.c{index}" for index in self._key_indexes)
         # A write to one of these columns can make a whole row needed, or no longer needed.
         deciding = [f"w{self._names.index(name)}" for name in self._needed_rows.column_names]
@@ -189,7 +200,7 @@ class MirrorCheck:
             is_move = changes.operations == Operation.MOVE
             is_update = changes.operations == Operation.UPSERT
             is_kept = [is_update & changes.unchanged.get(name, False) for name in self._names]
-            values = []
+            values = [] if self._needed_rows.table.primary_key else [changes.rows[WEIGHT_COLUMN.name]]
             if self._compares_logged_values:
                 values = [
                     pa.array(is_update),
