@@ -50,9 +50,17 @@ this evaluates a test in an untaken branch, and that `TRY` does not catch an unk
 The same gap was in the planner's list of failures that `TRY` does not catch: a subquery's precomputed condition blocked for an outer row without
 matches. A probe of DuckDB's scalar functions with invalid arguments added `date_trunc`, `date_part`, `date_diff`, `date_sub` and `array_length`.
 The list now has `strptime` with `%Z`, and those date functions with a computed specifier. Cost: they test or store pairs, as `AT TIME ZONE` does.
-A computed dimension in `array_length` stays an expected failure, since the pattern cannot tell it from the common call with one argument.
+One pattern could not tell a computed dimension in `array_length` from a comma inside its first argument. So the planner removes strings and brackets
+from the inside out, and lists a call whose second argument is not the literal 1. A stored plan is unchanged until its view is rebuilt.
 
 Test: `test_unneeded_failure_that_try_does_not_catch_does_not_block`.
+
+## Deferring the errors of more operators: tried and not kept
+
+- Every `GROUP BY` marked its groups, as that of a correlated subquery does. A group that a later join drops no longer blocked. But a plain
+  `SELECT id, count(text) ... GROUP BY id` over 100 rows then stored 400 rows instead of 300, with no error at all.
+- The ranking of a correlated `LIMIT` with `OFFSET`, or under `IN`, passed its errors on. Two cases of
+  `test_error_in_a_needed_order_blocks_even_if_its_own_row_is_dropped` failed: the view was published although its rows depended on the error.
 
 ## Open
 

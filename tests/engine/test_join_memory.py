@@ -119,6 +119,10 @@ def test_table_with_a_computed_key_is_joined_before_the_periods_that_need_it(
             "d.id + 0",
             marks=pytest.mark.xfail(strict=True, reason="a fallible right key keeps its written place"),
         ),
+        pytest.param(
+            "d.day",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="that join may multiply too"),
+        ),
     ],
 )
 def test_periods_do_not_multiply_if_the_table_with_a_computed_key_is_written_last(key, match_counts):
@@ -193,11 +197,17 @@ def test_join_on_part_of_a_key_waits_for_the_table_with_the_rest(clauses, match_
         "b.number + 1 = a.number AND b.code = a.code",
         "b.code + 1 = a.code + 1 AND b.number = a.number - 1",
         "b.code = a.code AND b.text = substr(a.text, 1, 2)",
+        "b.code = a.code AND b.number = array_length(range(0, a.number))",
+        "b.code = a.code AND b.number = array_length(range(a.number), 1) + array_length(ARRAY[',', '('])",
         "b.code = a.code AND abs(b.number) < 60 AND (b.number * 2)::TINYINT = a.number",
         "b.code = a.code AND CAST(a.number * 2 AS TINYINT) = b.number AND a.number < 60",
         pytest.param(
             "b.code = a.code AND b.number = a.text::BIGINT",
             marks=pytest.mark.xfail(strict=True, reason="the other key may be what protects a cast of text"),
+        ),
+        pytest.param(
+            "b.code = a.code AND b.time = time_bucket(INTERVAL 1 DAY, a.time)",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="TRY may miss its failure"),
         ),
     ],
 )

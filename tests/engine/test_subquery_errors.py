@@ -8,6 +8,8 @@ AMOUNT = "(SELECT o.amount FROM db.o WHERE o.id = CAST(e.text AS INT))"
 EVENTS = "FROM db.e WHERE e.ref = o.id"
 FIRST_EVENT = f"SELECT o.id, (SELECT e.id {EVENTS} {{}}) AS x FROM db.o"
 GROUP_KEY = pytest.mark.xfail(strict=True, reason="an error in any key of a correlated group blocks")
+RANKING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only LIMIT 1 passes errors on")
+FALLIBLE_LIMIT = "ORDER BY CAST(e.text AS INT), e.id LIMIT 1"
 
 
 def create_tables():
@@ -31,6 +33,8 @@ def create_tables():
         "SELECT id FROM db.e WHERE EXISTS (FROM db.o WHERE o.id = e.ref AND CAST(e.text AS INT) > 0)",
         pytest.param(f"FROM db.o WHERE amount IN (SELECT CAST(text AS INT) {EVENTS})", marks=GROUP_KEY),
         pytest.param(f"FROM db.o WHERE EXISTS ({EVENTS} AND CAST(text AS INT) = amount)", marks=GROUP_KEY),
+        pytest.param(FIRST_EVENT.format(f"{FALLIBLE_LIMIT} OFFSET 1"), marks=RANKING),
+        pytest.param(f"FROM db.o WHERE amount IN (SELECT e.id {EVENTS} {FALLIBLE_LIMIT})", marks=RANKING),
     ],
     ids=[
         "then",
@@ -42,6 +46,8 @@ def create_tables():
         "outer",
         "in",
         "exists",
+        "offset-order",
+        "in-order",
     ],
 )
 def test_error_blocks_only_while_it_is_needed(sql):
@@ -77,8 +83,9 @@ def test_error_in_a_needed_order_blocks_even_if_its_own_row_is_dropped(sql):
         "epoch(date_trunc(if(e.text = 'x', 'era', 'day'), DATE '2026-01-01'))",
         "date_diff(if(e.text = 'x', 'era', 'day'), DATE '2025-01-01', DATE '2026-01-01')",
         "epoch(timezone(replace(e.text, '1', 'UTC'), TIMESTAMP '2026-01-01'))",
+        "array_length([')', e.text], if(e.text = 'x', 2, 1))",
     ],
-    ids=["strptime", "date_trunc", "date_diff", "timezone"],
+    ids=["strptime", "date_trunc", "date_diff", "timezone", "array_length"],
 )
 @pytest.mark.parametrize(
     "condition",
@@ -94,10 +101,3 @@ def test_unneeded_failure_that_try_does_not_catch_does_not_block(condition, valu
     cluster = tables.load_view(sql.format(value))
     assert not cluster.errors.blocking.count
     assert count_view_rows(cluster) == tables.compute_expected_rows(sql.format(1))
-
-
-@pytest.mark.xfail(strict=True, reason="the planner assumes that TRY catches an unsupported dimension")
-def test_unneeded_failure_of_a_computed_dimension_does_not_block():
-    condition = "o.id = e.ref AND array_length([1], if(e.text = 'x', 2, 1)) > 0"
-    cluster = create_tables().load_view(f"SELECT id FROM db.e WHERE EXISTS (FROM db.o WHERE {condition})")
-    assert not cluster.errors.blocking.count

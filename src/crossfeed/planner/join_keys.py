@@ -19,6 +19,8 @@ _UNCAUGHT_FAILURE_PATTERN = re.compile(
     """,
     re.IGNORECASE | re.DOTALL | re.VERBOSE,
 )
+_GROUP_PATTERN = re.compile(r"'[^']*'|[(\[][^()\[\]']*[)\]]")  # A string, or innermost brackets.
+_DIMENSION_PATTERN = re.compile(r"\barray_length\([^()\[']*,(?! 1\))")
 # Two values of one of these types are equal exactly if their text forms are.
 _CANONICAL_TEXT_PATTERN = re.compile(
     r"VARCHAR|JSON|UUID|U?HUGEINT|BIGNUM|BIT|TIME(STAMP)?_(S|MS|NS)|ENUM\(.*\)"
@@ -59,7 +61,17 @@ def can_precompute(scalar: Scalar) -> bool:
 
 
 def may_fail_despite_try(scalar: Scalar) -> bool:
-    return bool(_UNCAUGHT_FAILURE_PATTERN.search(scalar.format_sql(lambda variable: "")))
+    sql = scalar.format_sql(lambda variable: "")
+    return bool(_UNCAUGHT_FAILURE_PATTERN.search(sql)) or _has_fallible_dimension(sql.lower())
+
+
+def _has_fallible_dimension(sql: str) -> bool:
+    """Return whether `sql` calls `array_length` with a second argument other than the literal 1."""
+    while not _DIMENSION_PATTERN.search(sql):
+        sql, group_count = _GROUP_PATTERN.subn("_", sql)
+        if not group_count or "array_length(" not in sql:
+            return False
+    return True
 
 
 def _classify_key(key: Scalar) -> Scalar:
