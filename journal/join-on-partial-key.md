@@ -21,3 +21,15 @@ A join now waits only for one that is on a primary key, or that has all its keys
 last release. Telling such joins apart takes counts of distinct values, which the planner lacks, so one case above is expected to fail.
 
 Test: `test_join_on_part_of_a_key_does_not_wait_for_a_product`.
+
+## Waiting if the key is in both primary keys: tried and not kept
+
+In the open case, `tenant` is a part of both tables' primary keys, which is not so for the payments above. The attempt let such a join wait for any
+other on its cycle. These are the rows of the largest stage, for one SQL text, the same estimates and 100 rows in each table:
+
+| Data | Present order | With the attempt |
+|---|---|---|
+| One tenant, distinct order numbers | 10,000 | 100 |
+| 100 tenants, each with the order number 1 | 100 | 10,000 |
+
+Both are ordinary data, and the planner's input is the same for both. So no rule can choose without counts of distinct values.

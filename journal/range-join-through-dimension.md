@@ -18,3 +18,18 @@ them, since they may exclude the rows on which it fails. That case is open, with
 Tests: `test_periods_do_not_multiply_if_a_dimension_has_the_day`,
 `test_table_with_a_computed_key_is_joined_before_the_periods_that_need_it`,
 `test_infallible_key_protects_a_fallible_equality_of_a_deferred_join`.
+
+## Joining the calendar early on another column: tried and not kept
+
+A calendar that is written last is joined early only on its primary key. The attempt allowed any join whose left key alone is fallible.
+These are the rows of the largest stage, for one SQL text, the same estimates and 100 orders:
+
+| Data | Present order | With the attempt |
+|---|---|---|
+| One calendar row for each order, and 100 periods in each of two tables | 1,000,000 | 100 |
+| 100 matches in the last table for each order, and periods for only one order | 100 | 10,000 |
+
+The planner knows of no unique column besides the primary key, so it cannot tell these apart. With the present order, the author of the view
+can choose by writing either join first. The attempt would take that choice away.
+
+The expected failure is the case `d.day` of `test_periods_do_not_multiply_if_the_table_with_a_computed_key_is_written_last`.

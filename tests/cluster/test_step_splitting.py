@@ -11,7 +11,7 @@ from crossfeed.model.changes import Changes
 from crossfeed.model.errors import StepTooLargeError
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.testbed.servers import PostgresServer
-from tests.cluster.test_work_bounds import NON_DIMENSION_SQL, RECORD
+from tests.cluster.test_work_bounds import NON_DIMENSION_SQL, RECORD, expect_failure
 from tests.engine.test_late_binding import TABLES, build_rows
 from tests.planner.catalog import plan_sql
 from tests.rebuild.support import Shop
@@ -52,6 +52,14 @@ def test_join_of_groups_is_not_split():
     groups = "SELECT carrier_id, count(*) AS n FROM db.orders GROUP BY ALL"
     plan = plan_sql(f"SELECT n, tier FROM ({groups}) o JOIN db.rates r ON r.zone_id = o.carrier_id", TABLES)
     assert split_backfill_step(plan, SCHEDULE, 0) == SCHEDULE
+
+
+@expect_failure("more steps would repeat the join of each group or ranked row")
+@pytest.mark.parametrize("clause", ["GROUP BY ALL", "ORDER BY id LIMIT 100"])
+def test_join_of_groups_or_ranked_rows_has_a_growth_limit(clause):
+    rows = f"SELECT carrier_id FROM db.orders {clause}"
+    plan = plan_sql(f"SELECT tier FROM ({rows}) o JOIN db.rates r ON r.zone_id = o.carrier_id", TABLES)
+    assert split_backfill_step(plan, SCHEDULE, 0).steps[0].max_join_growth
 
 
 def test_views_are_exact_after_their_steps_were_split(tmp_path):

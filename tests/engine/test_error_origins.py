@@ -2,6 +2,7 @@
 
 import pytest
 
+from crossfeed.model.errors import DataError
 from tests.engine.literal_tables import LiteralTables
 
 FIRST_ROWS = "(SELECT DISTINCT ON (k) k, text FROM db.t ORDER BY k, rank)"
@@ -28,3 +29,29 @@ def test_error_after_a_ranking_names_the_table_and_the_key(clauses):
     )
     [error] = tables.load_view(f"SELECT text::INT AS n {clauses}", 2).errors.blocking.examples
     assert (error.table, error.key) == ("db.t", "id = 7")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stored rows have no origin")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT max(text)::INT AS n FROM db.t GROUP BY id",
+        "SELECT text::INT AS n FROM (FROM db.t UNION ALL FROM db.u)",
+        "SELECT item::INT AS n FROM db.t, unnest([text]) items(item)",
+        "SELECT id FROM db.t WHERE EXISTS (FROM db.u WHERE u.k = t.k AND u.id < t.text::INT)",
+        "SELECT id FROM db.u WHERE EXISTS (FROM db.t WHERE u.k = t.k AND u.id < t.text::INT)",
+    ],
+    ids=["group", "union", "unnest", "outer-row", "subquery-row"],
+)
+def test_error_in_a_derived_row_names_the_table_and_the_key(sql):
+    columns = "id BIGINT; k BIGINT; text VARCHAR"
+    tables = LiteralTables(t=(columns, 100, "VALUES (7, 1, 'x')"), u=(columns, 10**6, "VALUES (1, 1, '1')"))
+    error = tables.load_view(sql).errors.blocking.examples[0]
+    assert (error.table, error.key) == ("db.t", "id = 7")
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="each uncaught failure takes queries of its own")
+def test_many_failures_that_try_does_not_catch_name_a_key():
+    tables = LiteralTables(t=("id BIGINT; text VARCHAR", 100, "SELECT range, 'x' || range FROM range(1001)"))
+    cluster = tables.load_view("SELECT timezone(text, TIMESTAMP '2026-01-01') AS time FROM db.t")
+    assert cluster.errors.blocking.examples[0].key

@@ -155,6 +155,17 @@ def test_condition_on_both_sides_protects_a_join_key():
     assert count_view_rows(cluster) == {(1,): 1}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed right key is in no joined row")
+def test_further_join_protects_a_right_key():
+    tables = LiteralTables(
+        o=("id BIGINT", 10**9, "VALUES (5)"),
+        s=("id BIGINT; text VARCHAR", 100, "VALUES (1, '5'), (2, 'x')"),
+        d=("id BIGINT", 1, "VALUES (2)"),
+    )
+    sql = "SELECT o.id FROM db.o JOIN db.s ON o.id = s.text::BIGINT JOIN db.d ON d.id = s.id + 1"
+    assert count_view_rows(tables.load_view(sql)) == {(5,): 1}
+
+
 @pytest.mark.xfail(strict=True, reason="only the aggregates of correlated subqueries pass errors on")
 def test_error_in_a_group_that_a_join_excludes_does_not_block():
     tables = LiteralTables(

@@ -35,7 +35,8 @@ SUBQUERIES = {
     "arg-max": f"(SELECT arg_max(r.price, r.day) {RATES})",
     "exists": f"EXISTS ({RATES} AND r.price > o.price)",
 }
-STORED_PRODUCT = pytest.mark.xfail(strict=True, reason="the subquery's join has no MatchLimit")
+STORED_PRODUCT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the join has no MatchLimit")
+REPEATED_JOIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no index orders the matches")
 
 
 @pytest.mark.parametrize("estimates", [(10**6, 100), (100, 10**9)], ids=str)
@@ -80,6 +81,23 @@ def test_larger_table_with_a_fallible_key_and_filter_has_a_limit():
     assert any(stage.match_limit for stage in plan.join_stages)
 
 
+@STORED_PRODUCT
+@pytest.mark.parametrize(
+    "value",
+    [
+        f"(SELECT count(*) {RATES})",
+        f"(SELECT max(r.price) - min(r.price) {RATES})",
+        f"o.price IN (SELECT r.price {RATES})",
+        f"EXISTS ({RATES} AND r.price IN (SELECT id FROM db.o))",
+    ],
+    ids=["count", "two-aggregates", "in", "subquery"],
+)
+def test_subquery_with_an_inequality_has_a_limit(value):
+    tables = [build_table("db.o", COLUMNS, 10**6), build_table("db.r", COLUMNS, 100)]
+    plan = plan_sql(f"SELECT o.id FROM db.o WHERE {value}", tables)
+    assert any(stage.match_limit for stage in plan.join_stages)
+
+
 def test_key_with_many_matches_stays_in_one_range():
     tables = LiteralTables(o=(COLUMNS, 10**9, "VALUES (1, 1, 20, 0)"), r=(COLUMNS, 10**9, ROWS))
     sql = f"SELECT o.id, (SELECT max(r.id) {RATES}) AS x FROM db.o"
@@ -90,7 +108,7 @@ def test_key_with_many_matches_stays_in_one_range():
         assert count_view_rows(cluster) == tables.compute_expected_rows(sql) and not cluster.hot_keys
 
 
-@pytest.mark.parametrize("result_count", [0, 1, 2, 15])
+@pytest.mark.parametrize("result_count", [0, 1, 2, 15, pytest.param(19, marks=REPEATED_JOIN)])
 @pytest.mark.parametrize("name", ["maximum", "in"])
 def test_outer_row_with_few_results_is_not_joined_again(name, result_count, monkeypatch):
     tables = LiteralTables(

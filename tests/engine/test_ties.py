@@ -132,13 +132,22 @@ def test_winner_that_an_error_cell_makes_unidentifiable_is_not_a_difference(tmp_
         verify_view()
 
 
-def test_winner_that_a_failure_makes_unidentifiable_is_not_a_difference(tmp_path):
+def verify_winners_with_failures(directory):
     tables = LiteralTables(t=(COLUMNS, 30, ROWS))
     sql = f"""SELECT id FROM (
         SELECT id, k, rank, coalesce(bad, 0) AS unused FROM (SELECT *, (id + 200)::TINYINT AS bad FROM db.t)
     ) {FIRST}"""
+    verify_literal_view(tables, tables.load_view(sql), sql, directory)
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="the stage stores NULL where verify computes 0")
+def test_verification_accepts_a_winner_with_a_failure_in_a_subquery(tmp_path):
+    verify_winners_with_failures(tmp_path)
+
+
+def test_winner_that_a_failure_makes_unidentifiable_is_not_a_difference(tmp_path):
     with pytest.raises(DataError, match="which tied rows"):
-        verify_literal_view(tables, tables.load_view(sql), sql, tmp_path)
+        verify_winners_with_failures(tmp_path)
 
 
 def test_unidentifiable_winner_without_errors_is_a_difference(tmp_path):

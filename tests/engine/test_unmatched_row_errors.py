@@ -61,6 +61,14 @@ def test_row_without_a_match_does_not_block(clauses, order_count):
     assert count_view_rows(tables.load_view(sql, 2)) == expected
 
 
+@UNTAKEN_BRANCH
+def test_key_beside_an_inequality_does_not_block_in_an_untaken_branch():
+    subquery = f"SELECT count(*) FROM db.i WHERE i.day = {DAY} AND i.id > o.k"
+    tables, sql = create_tables(), f"SELECT CASE WHEN month < 13 THEN ({subquery}) END AS n FROM db.o"
+    tables.database.execute("UPDATE db.o SET month = 13 WHERE id = 1")
+    assert not tables.load_view(sql).errors.blocking.count
+
+
 @pytest.mark.parametrize(
     "subquery",
     [
