@@ -49,3 +49,4 @@ lowered between two polls, would go unseen. Only a consumer creates the backlog.
 
 Case KS9 fails before its check: its setup waits 90 s for a fresh view, and `run` has exited with "has 0 current replicas and min-replicas-to-write 1". A replacement keeps the check, with 200 writes over
 10 s instead of one. It either accepts that exit, or sets the quorum once the view is fresh. Release afdb2f6 let the primary accept all 200 writes in both forms, and this one none.
+A developer who did not write the fix confirmed that the setup needs the bug.
