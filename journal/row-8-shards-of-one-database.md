@@ -22,11 +22,9 @@ Capture does not refuse what is merely unproven: that would stop correct pipelin
 So an edit of a URL to another shard's replica still passed without the grants. The fix's author reproduced that on a running pipeline: the view was `fresh` with one shard's rows twice.
 Capture now repeats planning's proof if an edited URL leads to other locations, before it abandons its log. It queries the other shards, since a stored result would not show a later grant.
 Cost: such pipelines need the grant before their next rebuild or such an edit, and that capture must then reach every shard once.
-An edit before the first start after an upgrade is not recognized, since the record has no locations yet. Test: `test_url_edited_to_a_possible_replica_of_another_shard_is_refused`.
+Test: `test_url_edited_to_a_possible_replica_of_another_shard_is_refused`.
 
-No exact check exists for that first start. The released record and token name no server, and `SELECT` on the tables shows only definitions and rows. Two replicas with an
-undelivered insert each show the same as two true shards with one insert each: one path template, and different rows. Comparing samples of row hashes would catch current
-replicas. It was not built: each capture would scan every shard, which it need not be able to reach, and true shards with equal rows would stop.
+The [first start after an upgrade](clickhouse-replicas-at-first-start.md) has the same check.
 
 Equal paths in auxiliary Keepers cannot be told apart, and need separate sources.
 Tests: `test_replicas_of_one_table_are_one_shard`, `test_shards_with_one_path_in_an_unreadable_keeper_are_refused`, `test_macros_stand_in_for_an_unreadable_system_replicas`.

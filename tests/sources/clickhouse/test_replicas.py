@@ -124,57 +124,75 @@ def test_macros_stand_in_for_an_unreadable_system_replicas(macros, message):
         check_shard_identities("warehouse", [fetch_table_identity(client, "rates") for client in clients])
 
 
-@pytest.mark.parametrize(
-    ("granted_hosts", "started_shards"),
-    [
-        ("", [0, 1, 1]),
-        ("a", [0, 1]),
-        ("c", [0, 1]),
-        pytest.param(
-            "",
-            [0],
-            id="edited during an upgrade",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="the record has no previous locations"
-            ),
-        ),
-    ],
-)
-def test_url_edited_to_a_possible_replica_of_another_shard_is_refused(
-    tmp_path, monkeypatch, granted_hosts, started_shards
-):
+class ReplicatedShards:
     """Hosts a and c are replicas, and so are b and d. Only `granted_hosts` show their Keeper paths."""
 
-    def fetch_table(host, query):
+    def __init__(self, directory):
+        self.granted_hosts, self.unreachable_hosts = "abcd", ""
+        self.metadata = SqliteMetadataStore(directory / "metadata")
+        empty = CaptureRecord(1, Stream("log"), Stream("state"))
+        self.records = [
+            OwnedRecord.acquire(
+                self.metadata, ShardId("warehouse", shard).key, CaptureRecord, lambda _: empty
+            )
+            for shard in (0, 1)
+        ]
+
+    def fetch_table(self, host, query):
+        if host in self.unreachable_hosts:
+            raise TransientError("Connection refused")
         if "system.tables" in query:
             engine = "ReplicatedMergeTree('/tables/{uuid}/{shard}', '{replica}') ORDER BY id"
             return pa.table({"location": [host], "engine_full": [engine], "table_uuid": [TABLE_UUID]})
-        if host in granted_hosts:
+        if host in self.granted_hosts:
             return pa.table({"zookeeper_path": [f"/tables/{TABLE_UUID}/{host in 'bd':d}"]})
         raise ConfigError("Not enough privileges")
 
+    def start_session(self, hosts, shard):
+        urls, tables = [f"http://{host}" for host in hosts], {"rates": {"primary_key": ["id"]}}
+        config = ClickHouseConfig(type="clickhouse", urls=urls, tables=tables)
+        source = create_source("warehouse", shard, config, "0" * 12)
+        database_id = verify_identity(source, ["rates"], self.records[shard], self.metadata)
+        store_database_id(source, database_id, self.records[shard])
+
+
+@pytest.fixture
+def shards(tmp_path, monkeypatch):
     def fetch_identity(source, *arguments):
-        client = SimpleNamespace(fetch_table=partial(fetch_table, source.context.url[-1]))
+        client = SimpleNamespace(fetch_table=partial(shards.fetch_table, source.context.url[-1]))
         return fetch_table_identity(client, "rates")
 
-    def start_session(hosts, shard):
-        config = ClickHouseConfig(type="clickhouse", urls=[f"http://{host}" for host in hosts], tables=tables)
-        source = create_source("warehouse", shard, config, "0" * 12)
-        database_id = verify_identity(source, ["rates"], records[shard], metadata)
-        store_database_id(source, database_id, records[shard])
-
+    shards = ReplicatedShards(tmp_path)
     monkeypatch.setattr(ClickHouseSource, "fetch_identity", fetch_identity)
-    metadata, tables = SqliteMetadataStore(tmp_path / "metadata"), {"rates": {"primary_key": ["id"]}}
-    empty = CaptureRecord(1, Stream("log"), Stream("state"))
-    records = [
-        OwnedRecord.acquire(metadata, ShardId("warehouse", shard).key, CaptureRecord, lambda _: empty)
-        for shard in (0, 1)
-    ]
-    for shard in started_shards:
-        start_session("ab", shard)
+    return shards
+
+
+@pytest.mark.parametrize("granted_hosts", ["", "a", "c"])
+def test_url_edited_to_a_possible_replica_of_another_shard_is_refused(shards, granted_hosts):
+    for hosts in ("abcd", granted_hosts):
+        shards.granted_hosts = hosts
+        for shard in (0, 1):
+            shards.start_session("ab", shard)
     for _ in range(2):
         with pytest.raises(TransientError, match=r"GRANT SELECT ON system\.replicas"):
-            start_session("ac", 1)
-    start_session("ab", 1)
-    granted_hosts = "abcd"
-    start_session("ad", 1)
+            shards.start_session("ac", 1)
+    shards.start_session("ab", 1)
+    shards.granted_hosts = "abcd"
+    shards.start_session("ad", 1)
+
+
+@pytest.mark.parametrize("granted_hosts", ["", "a", "c"])
+def test_possible_replicas_are_refused_at_the_first_start(shards, granted_hosts):
+    """Like a new record, one of an earlier release has no locations and no digest of its URL."""
+    shards.granted_hosts = granted_hosts
+    for shard in (0, 1, 0, 1):
+        with pytest.raises(TransientError, match=r"GRANT SELECT ON system\.replicas"):
+            shards.start_session("ac", shard)
+
+
+def test_first_start_waits_for_an_unreachable_shard_only_without_the_grant(shards):
+    shards.granted_hosts, shards.unreachable_hosts = "", "b"
+    with pytest.raises(TransientError, match=r"(?s)Connection refused.*GRANT SELECT ON system\.replicas"):
+        shards.start_session("ab", 0)
+    shards.granted_hosts = "a"
+    shards.start_session("ab", 0)

@@ -59,8 +59,10 @@ def verify_identity(
     if len(context.config.urls) > 1:
         is_same_database = identity.database_id and identity.database_id == stored.database_id
         has_moved = stored.locations and stored.locations.isdisjoint(identity.locations)
-        if has_moved and identity.possible_locations and stored.url_digest != _digest_url(context.url):
-            _check_possible_replicas(source, identity, table_names)
+        is_first_start = not stored.url_digest
+        has_new_server = is_first_start or (has_moved and stored.url_digest != _digest_url(context.url))
+        if has_new_server and identity.possible_locations:
+            _check_possible_replicas(source, identity, table_names, is_first_start)
         if has_moved and not is_same_database and is_url_edited(context.url, stored):
             raise LogGapError(f"the edited URL of {context.label} leads to another database")
         if stored.locations != identity.locations:
@@ -157,13 +159,27 @@ def find_previous_url(source: Source, record: CaptureRecord) -> str | None:
     return urls_by_digest.get(record.url_digest)
 
 
-def _check_possible_replicas(source: Source, identity: SourceIdentity, table_names: Sequence[str]) -> None:
-    """Repeat planning's proof that the shards differ. The servers are queried, so a new grant counts."""
+def _check_possible_replicas(
+    source: Source, identity: SourceIdentity, table_names: Sequence[str], is_first_start: bool
+) -> None:
+    """Repeat planning's proof that the shards differ. The servers are queried, so a new grant counts.
+
+    At the first start, a conclusive `identity` needs no answer from another shard. That shard's capture runs
+    this check too, or has conclusive locations, which `_check_other_shards` compares.
+    """
 
     def fetch_identity(shard: int, url: str) -> SourceIdentity:
         if shard == source.context.shard:
             return identity
-        return _create_source_at(source, shard, url).fetch_identity(table_names)
+        try:
+            return _create_source_at(source, shard, url).fetch_identity(table_names)
+        except CrossfeedError as error:
+            if not is_first_start:
+                raise
+            if hint := next(filter(None, identity.possible_locations.values()), None):
+                message = f"{source.context.label} may be a replica of shard {shard}: {error.message}"
+                raise TransientError(message, hint) from None
+            return SourceIdentity(frozenset())
 
     try:
         identities = [fetch_identity(shard, url) for shard, url in enumerate(source.context.config.urls)]
