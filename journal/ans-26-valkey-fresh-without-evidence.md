@@ -31,3 +31,11 @@ above 11 s, an idle replica whose primary capture cannot ask is unreachable betw
 
 The replica count does not fall within a session, also after a planned removal. That is kept: `SENTINEL RESET` empties the list for up to 10 s, and so does a missing
 permission, so a shorter list does not show a removal. It matters only while no Sentinel confirms the primary, and the next session counts again.
+
+## A failed attempt at `wait_for` with an unknown lag
+
+Capture was changed to report no head while the lag is unknown, so that the call could not return early. On a current replica whose primary denies `INFO`, the call then ran into its
+10 s timeout although the view had every write, and would never have returned. The change was undone, since the last release documents that setup and that call.
+
+Nothing else can stand in for the primary's offset. A replica refuses `WAIT` and `WAITAOF`, and its `ROLE` has only its own offset. A `PING` in its stream may have been sent before the call.
+Expected failure: `test_wait_includes_a_write_that_a_replica_with_an_unknown_lag_lacks`.

@@ -10,6 +10,6 @@
 
 **Cost:** The views are `stale` until the replica has caught up.
 
-**Limit:** If the primary has failed over too since capture's last position, the ID differs. That is handled as a failover that lost writes.
+**Limit:** If the primary has failed over too since capture's last position, the ID differs. That needs [another check](valkey-late-replica-after-a-failover.md).
 
 **Test:** `test_replica_that_is_behind_the_stored_position_is_not_scanned`

@@ -3,6 +3,7 @@
 import math
 from contextlib import ExitStack, suppress
 
+import psycopg
 import pytest
 import valkey
 
@@ -34,6 +35,19 @@ def servers(tmp_path):
         wait_until(lambda: connect(primary).execute_command("WAIT", 1, 100))
         wait_until(lambda: connect(standby).info("replication")["master_link_status"] == "up")
         yield primary, standby, proxy
+
+
+def fetch_offset(server):
+    return connect(server).info("replication")["master_repl_offset"]
+
+
+def wait_for_offset(server, offset):
+    wait_until(lambda: fetch_offset(server) >= offset)
+
+
+def follow_primary(server, primary):
+    run_commands(connect(server), f"REPLICAOF 127.0.0.1 {primary.port}")
+    wait_until(lambda: connect(server).info("replication")["master_link_status"] == "up")
 
 
 def test_capture_does_not_stand_in_for_a_lost_replica(servers):
@@ -138,6 +152,58 @@ def test_replica_that_is_behind_the_stored_position_is_not_scanned(servers):
         assert (2,) in replica.rows["tiers"] and replica.checkpoint.position.generation == 1
 
 
+@pytest.mark.parametrize(
+    "permission",
+    [
+        "+info",
+        pytest.param(
+            "-info",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="only the new primary shows what it has kept",
+            ),
+        ),
+    ],
+)
+def test_replica_that_is_behind_the_stored_position_after_a_failover_is_not_scanned(
+    servers, tmp_path, permission
+):
+    primary, standby, proxy = servers
+    with build_server(tmp_path / "c") as successor, start_replica(primary.url) as replica:
+        follow_primary(successor, primary)
+        wait_for_offset(standby, fetch_offset(successor))  # The successor's backlog starts there.
+        proxy.cut("reset")
+        run_commands(connect(primary), "HSET tier:2 points 2")
+        replica.catch_up()
+        wait_for_offset(successor, replica.checkpoint.position.offset)
+        run_commands(connect(successor), f"REPLICAOF NO ONE; ACL SETUSER default {permission}")
+        run_commands(connect(standby), "CLIENT PAUSE 600000 WRITE")  # It applies none of its stream.
+        follow_primary(standby, successor)
+        replica.source = build_source(standby.url)
+        with pytest.raises(TransientError, match="has not reached the captured offset"):
+            replica.reopen()
+        run_commands(connect(standby), "CLIENT UNPAUSE")
+        wait_for_offset(standby, replica.checkpoint.position.offset)
+        replica.reopen()
+        replica.catch_up()
+        assert (2,) in replica.rows["tiers"]
+
+
+def test_replica_is_not_awaited_for_writes_that_a_failover_has_lost(servers, tmp_path):
+    primary, standby, proxy = servers
+    with build_server(tmp_path / "c") as follower, start_replica(primary.url) as replica:
+        proxy.cut("reset")
+        run_commands(connect(primary), f"HSET tier:2 tier {'a' * 10000}")
+        replica.catch_up()
+        run_commands(connect(standby), "REPLICAOF NO ONE; CONFIG SET repl-diskless-sync-delay 0")
+        follow_primary(follower, standby)
+        replica.source = build_source(follower.url)
+        replica.reopen()
+        replica.catch_up()
+        assert list(replica.rows["tiers"]) == [(1,)]
+
+
 def test_head_check_of_verify_passes_after_a_promotion(servers):
     _, standby, _ = servers
     with start_replica(standby.url) as replica:
@@ -176,3 +242,18 @@ def test_view_is_not_fresh_while_its_replicas_lag_is_unknown(servers, tmp_path):
         run_commands(client, "ACL SETUSER default +info")
         run_commands(connect(standby), "CLIENT KILL TYPE replica")  # A new session asks the primary at once.
         pipeline.wait_for_status("items", "fresh")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a late replica looks like a current one"
+)
+def test_wait_includes_a_write_that_a_replica_with_an_unknown_lag_lacks(servers, tmp_path):
+    primary, standby, _ = servers
+    run_commands(connect(primary), "CONFIG SET repl-ping-replica-period 1; ACL SETUSER default -info")
+    tables = 'tables.items = { key_pattern = "tier:{id}", columns = { id = "BIGINT" } }'
+    with ObservedPipeline(write_config(tmp_path, "valkey", [standby.url], tables), 1) as pipeline:
+        pipeline.wait_for_status("items", "lagging", "lag is unknown")
+        run_commands(connect(standby), "CLIENT PAUSE 600000 WRITE")  # It applies none of its stream.
+        run_commands(connect(primary), "HSET tier:2 points 2")
+        with pipeline.connect() as connection, pytest.raises(psycopg.errors.QueryCanceled):
+            connection.execute("SET LOCAL statement_timeout = '60s'; SELECT crossfeed.wait_for('shop')")

@@ -88,8 +88,14 @@ class Upstream:
         self._client = self._top = client
         self._resources = resources
         self._next_attempt_at = 0.0
-        top_info = self._connect_upstream(client.fetch_info("replication"))
-        self.has_reached_primary = top_info["role"] == "master"
+        self._first_info = self._connect_upstream(client.fetch_info("replication"))
+        self.has_reached_primary = self._first_info["role"] == "master"
+
+    def get_inherited_offset(self, replication_id: str | None) -> int:
+        """Return up to where the furthest reachable server has the earlier log `replication_id`, or 0."""
+        if self._first_info.get("master_replid2", "") != replication_id:
+            return 0
+        return int(self._first_info["second_repl_offset"]) - 1
 
     def _connect_upstream(self, info: Mapping[str, str]) -> Mapping[str, str]:
         """Go upstream from the server with `info`. Return the `info` of the furthest one that answers."""

@@ -90,8 +90,15 @@ class ServerGroup(ABC):
         """Return the checkpoint of the exact state, whose differences the copies have just committed."""
 
     def _open_stream(
-        self, client: Client, replication_id: str | None, offset: int, selected_database: int | None
+        self,
+        client: Client,
+        replication_id: str | None,
+        offset: int,
+        selected_database: int | None,
+        inherited_offset: int = 0,
     ) -> StreamStart:
+        """`inherited_offset` is how much of `replication_id` the primary has kept through a failover."""
+
         def connect() -> Connection:
             connection = Connection(self._context, client.connection.address, self._url.login)
             return self._resources.enter_context(contextlib.closing(connection))
@@ -99,7 +106,8 @@ class ServerGroup(ABC):
         info = client.fetch_info("replication")
         WriteQuorum(client).check_replicas(info)
         # A server that has lost writes for good has another replication ID.
-        if info["master_replid"] == replication_id and int(info["master_repl_offset"]) < offset:
+        min_offset = offset if info["master_replid"] == replication_id else min(offset, inherited_offset)
+        if int(info["master_repl_offset"]) < min_offset:
             raise TransientError(
                 f"{client.connection.label} is a replica that has not reached the captured offset {offset}."
             )
@@ -125,7 +133,11 @@ class SingleServer(ServerGroup):
 
     def open_streams(self) -> None:
         start = self._open_stream(
-            self._client, self._token.replication_id, self._offset, self._token.selected_database
+            self._client,
+            self._token.replication_id,
+            self._offset,
+            self._token.selected_database,
+            self._upstream.get_inherited_offset(self._token.replication_id),
         )
         self._generation += not start.is_continued
         self._follower = Follower(self._client, start, list(self.copies.values()))
