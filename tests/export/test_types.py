@@ -143,3 +143,12 @@ def test_value_that_cannot_be_converted_stops_the_export(storage, export):
     view.commit_delta([], [1], {"c0": pa.array(["not a list"], pa.large_string())})
     with pytest.raises(DataError, match="cannot export column 'codes'"):
         TableExporter(storage, "view", export, 1).export_latest_version()
+
+
+@pytest.mark.parametrize("read_rows", READERS)
+def test_struct_without_fields_is_exported_as_text(storage, export, read_rows):
+    store_view(
+        storage, "SELECT struct_pack() AS plain, [struct_pack()] AS listed, {'a': struct_pack()} AS nested"
+    )
+    TableExporter(storage, "view", export, 1).export_latest_version()
+    assert read_rows(export).to_pylist() == [{"plain": "{}", "listed": ["{}"], "nested": {"a": "{}"}}]

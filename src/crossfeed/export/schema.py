@@ -96,7 +96,7 @@ def _map_type(sql_type: Any) -> _ExportedType:
             key, value = (_map_type(child) for _, child in sql_type.children)
             delta = {"type": "map", "keyType": key.delta, "valueType": value.delta, "valueContainsNull": True}
             return _ExportedType(delta, f"MAP({key.sql}, {value.sql})", pa.map_(key.arrow, value.arrow))
-        case "struct":
+        case "struct" if sql_type.children:  # Parquet has no group without fields.
             return _build_struct({name: _map_type(child) for name, child in sql_type.children})
     delta_name, sql = _PRIMITIVE_TYPES.get(sql_type.id, ("string", "VARCHAR"))
     return _ExportedType(delta_name, sql, get_arrow_type(sql))
