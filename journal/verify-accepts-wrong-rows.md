@@ -27,6 +27,11 @@ stream to those values up to a later checkpoint of capture, and compares them wi
 **Cost:** The stream's egress and the wait for two more checkpoints, if keys have changed. `verify` exits with 1 if a primary then lacks its `min-replicas-to-write`.
 
 **Limit:** A key is replayed only if it differed at the first read. A counter can be too high by exactly its increments until that read.
+Expected failure: `test_counter_is_found_although_its_error_equals_its_increments_until_the_first_read`.
+
+**Failed attempt:** Always wait for capture to pass the first read, and replay every key that the log has written. That found the counter. But a correct view of a stopped pipeline
+then failed `verify` after a write to any other key, where it had printed "No differences." Without capture's log, the two cases give the same rows and offsets.
+Accepting a stalled capture instead would add the stall timeout to each such table, and still miss the counter then.
 
 The first version reported a correct row under a load with `HPEXPIRE`, although it replayed twice: even a primary hides an expired field before it deletes it. A field that
 either side lacks is no longer compared, since capture's own reads omit it too. A wrong one that is being incremented exists, and the reads find one that is not being written.

@@ -6,6 +6,7 @@ import pytest
 
 from crossfeed.cluster.verification.verifier import verify_view
 from crossfeed.config.loader import load_config
+from crossfeed.sources.valkey.source import ValkeySource
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.servers import PostgresServer
 from tests.background import run_repeatedly
@@ -13,15 +14,17 @@ from tests.cli.support import execute_sql
 from tests.rebuild.support import ObservedPipeline
 from tests.sources.valkey.support import build_server, connect
 
-CONFIG = """
-storage.url = "data"
-views.tiers.sql = "SELECT id, tier, points FROM crm.tiers"
+POSTGRES_CONFIG = """
 views.cities.sql = "SELECT o.id, s.city FROM erp.orders o LEFT JOIN tms.sites s ON s.id = o.site_id"
 sources.erp = {{ type = "postgres", urls = ["{0}"] }}
 sources.tms = {{ type = "postgres", urls = ["{0}"], access = "lookup" }}
+"""
+VALKEY_CONFIG = """
+storage.url = "data"
+views.tiers.sql = "SELECT id, tier, points FROM crm.tiers"
 [sources.crm]
 type = "valkey"
-urls = ["{1}"]
+urls = ["{0}"]
 tables.tiers.key_pattern = "tier:{{id}}"
 tables.tiers.columns = {{ id = "BIGINT", tier = "VARCHAR", points = "BIGINT" }}
 """
@@ -61,7 +64,7 @@ def examples(tmp_path_factory):
     directory = tmp_path_factory.mktemp("verify")
     with PostgresServer(directory / "postgres") as postgres, build_server(directory / "valkey") as valkey:
         client, path = connect(valkey), directory / "crossfeed.toml"
-        path.write_text(CONFIG.format(postgres.url, valkey.url))
+        path.write_text(POSTGRES_CONFIG.format(postgres.url) + VALKEY_CONFIG.format(valkey.url))
         execute_sql(postgres.url, SCHEMA_SQL)
         increment_points()
         with ObservedPipeline(path, worker_count=1) as pipeline:
@@ -98,3 +101,27 @@ def test_wrong_counter_is_found_while_it_is_incremented(examples):
 
 def test_right_counter_is_not_reported_while_it_is_incremented(examples):
     assert not any(example.startswith("id = 0") for example in examples["tiers"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only keys that differ at first are replayed")
+def test_counter_is_found_although_its_error_equals_its_increments_until_the_first_read(
+    tmp_path, monkeypatch
+):
+    def increment_before_first_read(source, table):
+        monkeypatch.setattr(ValkeySource, "open_table_reader", open_table_reader)
+        client.hincrby("tier:1", "points")
+        return open_table_reader(source, table)
+
+    path, open_table_reader = tmp_path / "crossfeed.toml", ValkeySource.open_table_reader
+    with build_server(tmp_path / "valkey") as server:
+        path.write_text(VALKEY_CONFIG.format(server.url))
+        client = connect(server)
+        client.hset("tier:1", "points", 5)
+        with ObservedPipeline(path, worker_count=1) as pipeline:
+            pipeline.wait_for_status("tiers", "fresh")
+            client.hincrby("tier:1", "points")  # Capture learns the stream's database.
+            pipeline.wait_for(lambda: pipeline.query("SELECT points FROM tiers") == [(6,)])
+            client.eval("redis.set_repl(redis.REPL_NONE) redis.call('HINCRBY', 'tier:1', 'points', -1)", 0)
+            monkeypatch.setattr(ValkeySource, "open_table_reader", increment_before_first_read)
+            results = verify_view(config := load_config(path), open_storage(config), "tiers", 60)
+            assert any(result.differences for result in results)

@@ -78,6 +78,17 @@ def test_position_of_a_source_that_capture_cannot_reach_does_not_end_the_wait(ga
         check_wait_times_out(connection)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.QueryCanceled, reason="the position may be one of a restored source"
+)
+def test_position_that_was_served_before_an_outage_ends_the_wait(gateway):
+    with gateway.connect() as connection:
+        assert connection.execute("SELECT crossfeed.wait_for('erp', '0/1')").fetchone() == (True,)
+        gateway.head = HeadRead(1, None)
+        connection.execute("SET statement_timeout = 500")
+        assert connection.execute("SELECT crossfeed.wait_for('erp', '0/1')").fetchone() == (True,)
+
+
 def test_served_position_that_names_its_log_ends_the_wait_during_an_outage(gateway):
     gateway.head = HeadRead(1, None)
     gateway.database.set_status(build_status(position=f"{'a' * 40}:7", status="stale"))
