@@ -10,8 +10,8 @@
 So they extend its ORDER BY only for ROWS frames and calls that read the whole partition, and otherwise become the call's own ORDER BY.
 A first attempt kept the frame of `row_number`, and DuckDB refused a RANGE offset with two keys.
 
-**Cost and limits:** More sort keys, and a sort for `OVER ()` on a sorted input. Ties stay unspecified after GROUP BY, and in a ROWS frame
-with EXCLUDE GROUP or TIES.
+**Cost and limits:** More sort keys, and a sort for `OVER ()` on a sorted input. Ties stay unspecified in a ROWS frame
+with EXCLUDE GROUP or TIES. Those after GROUP BY got [a later fix](query-order-through-groups.md).
 
 **Test:** `test_input_order_reaches_distinct_on_and_windows`, `test_input_order_changes_no_peers_of_a_window`
 

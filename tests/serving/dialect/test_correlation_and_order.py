@@ -98,6 +98,27 @@ def test_input_order_reaches_windows(check_queries, call):
     check_queries(f"SELECT sum(scan_id % 99 * n) FROM (SELECT scan_id, {call} AS n FROM {LATEST_FIRST}) t")
 
 
+ASCENDING = "(SELECT *, scan_id % 7 AS lane FROM scans ORDER BY shipment_id, lane, scan_id DESC) s"
+GROUPS = f"{ASCENDING} GROUP BY lane, shipment_id"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT shipment_id, (array_agg(scan_id))[1] FROM {ASCENDING} GROUP BY 1 LIMIT 9",
+        f"WITH t AS (SELECT * FROM {ASCENDING} WHERE lane > 1) SELECT shipment_id FROM t GROUP BY 1 LIMIT 9",
+        f"SELECT sum(scan_id) FROM {GROUPS} HAVING count(*) > 1 ORDER BY shipment_id LIMIT 24",
+        f"SELECT DISTINCT ON (shipment_id) shipment_id, lane FROM {GROUPS} ORDER BY 1",
+        f"SELECT shipment_id, lane, lag(sum(scan_id)) OVER () FROM {GROUPS}",
+        f"SELECT shipment_id, lane, row_number() OVER (PARTITION BY shipment_id) FROM {GROUPS}",
+        f"SELECT md5(string_agg(total::text, ',')) FROM (SELECT sum(scan_id) AS total FROM {GROUPS}) t",
+        f"SELECT DISTINCT lane, shipment_id FROM {ASCENDING} LIMIT 900",
+    ],
+)
+def test_groups_keep_the_order_of_an_input_that_ascends_by_their_keys(check_queries, sql):
+    check_queries(sql)
+
+
 @pytest.mark.parametrize("fraction", [0.55, 0.56, 0.68, 0.8, 0.95, 0.5000000000000001])
 def test_discrete_percentile_has_the_index_of_postgres(check_queries, fraction):
     check_queries(

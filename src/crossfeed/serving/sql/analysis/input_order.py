@@ -44,14 +44,14 @@ class InputOrder:
 
     def order_duplicates(self, select: tree.Select) -> None:
         """Make DISTINCT ON keep the first input row among those that its ORDER BY leaves tied."""
-        if not (select.group_alias or _joins_function_with_view(select)):
+        if not _joins_function_with_view(select):
             select.tie_key_count = len(select.order)
-            select.order += self._find_source_order(select)
+            select.order += self._find_input_order(select)
 
     def order_windows(self, select: tree.Select) -> None:
-        if select.group_alias or not select.window_calls or _joins_function_with_view(select):
+        if not select.window_calls or _joins_function_with_view(select):
             return
-        if not (keys := self._find_source_order(select)):
+        if not (keys := self._find_input_order(select)):
             return
         if is_presorted := all(_is_presorted(keys, item.order, item.partition) for item in select.windows):
             self._presorted_selects.add(select)
@@ -72,10 +72,13 @@ class InputOrder:
 
     def _find_row_order(self, select: tree.Select) -> tuple[tree.SortKey, ...]:
         is_sorted_by_window = select.window_keys and select not in self._presorted_selects
-        if select.group_alias or select.distinct_keys or select.has_ties or is_sorted_by_window:
+        if select.has_ties or is_sorted_by_window:
             return select.order
-        if select.order:
-            keys = () if select.set_call_count else self._find_source_order(select)
+        if values := select.distinct_keys:
+            indexes = [] if select.set_call_count else self._find_key_order(select, values)
+            return select.order or tuple(tree.SortKey(values[index], False, False) for index in indexes)
+        if select.order or select.group_alias:
+            keys = () if select.set_call_count else self._find_input_order(select)
             return keys if _is_presorted(keys, select.order) else select.order
         match select.sources, select.outputs:
             case [], [tree.FunctionCall() as call] if select.set_call_count == 1 and _returns_scalars(call):
@@ -86,6 +89,38 @@ class InputOrder:
         if len(select.sources) != 1 or isinstance(select.sources[0], tree.Join) or select.set_call_count:
             return ()
         return self._find_source_order(select)
+
+    def _find_input_order(self, select: tree.Select) -> tuple[tree.SortKey, ...]:
+        """Return the order of the rows or groups that the outputs of `select` read."""
+        if not (alias := select.group_alias):
+            return self._find_source_order(select)
+        return tuple(
+            tree.SortKey(tree.ColumnReference(select.group_keys[index].type, alias, index), False, False)
+            for index in ([] if select.grouping_sets else self._find_key_order(select, select.group_keys))
+        )
+
+    def _find_key_order(self, select: tree.Select, keys: Sequence[tree.Scalar]) -> list[int]:
+        """Return the indexes of `keys` by precedence if the only source ascends by all of them, or else none.
+
+        PostgreSQL then groups adjacent rows. In any other case it may use a hash table.
+        """
+        query: tree.Query | None
+        match select.sources:
+            case [tree.QuerySource(alias, subquery)]:
+                query = subquery
+            case [tree.CteSource(alias, name)]:
+                query = self._cte_queries.get(name)
+            case _:
+                return []
+        columns = [key for key in keys if isinstance(key, tree.ColumnReference) and key.alias == alias]
+        if not isinstance(query, tree.Select) or len(columns) < len(keys):
+            return []
+        values = [query.outputs[column.index] for column in columns]
+        if not query.order:
+            return self._find_key_order(query, values)
+        leading_keys = list(_expand_rows(query.order))[: len(values)]
+        is_sorted = set(leading_keys) == {tree.SortKey(value, False, False) for value in values}
+        return [values.index(key.value) for key in leading_keys] if is_sorted else []
 
     def _find_source_order(self, select: tree.Select) -> tuple[tree.SortKey, ...]:
         keys: list[tree.SortKey] = []
