@@ -53,3 +53,13 @@ could then add up to 120% of the machine. One query is canceled first, and the o
 **Limit:** DuckDB reports no memory by query, so the choice by start time can be wrong, as for two queries that start together.
 
 **Test:** `test_growth_cancels_one_query_unless_it_continues`, `test_spillable_memory_raises_the_process_limit`
+
+## Widths in formats
+
+`printf` and `format` with a literal format now sum its widths and precisions, including those from `*` or a nested `{}`. `bitstring` had the same gap. A format whose fixed widths
+total at most 10,000 is not rewritten, so ordinary calls cost nothing.
+
+**Still open:** A computed format, and a width that is chosen by its argument's number. `list_reduce` has no estimate, since its size depends on the lambda.
+A check inside that lambda would be the check of `||` that was rejected above.
+
+**Test:** `test_value_beyond_the_memory_limit_is_refused`, `test_checked_calls_have_the_rows_of_duckdb`

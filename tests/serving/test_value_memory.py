@@ -38,6 +38,11 @@ def small_gateway(request, tmp_path_factory):
         ("duckdb", "range(order_id, 90000)"),
         ("duckdb", "generate_series(90000, order_id, -1)"),
         ("duckdb", "list_resize([order_id], 90000)"),
+        ("duckdb", "printf('%700000d', order_id)"),
+        ("duckdb", "printf('%d%% %-.*d', 1, 700000, order_id)"),
+        ("duckdb", "format('{{}} {:>700000}', order_id)"),
+        ("duckdb", "format('{} {:{}}', 1, 2, 700000 + order_id)"),
+        ("duckdb", "bitstring(bin(order_id), 5000000)"),
         *(
             (dialect, expression)
             for dialect in ("duckdb", "postgres")
@@ -75,6 +80,10 @@ def test_checked_calls_have_the_rows_of_duckdb(small_gateway):
         "replace(tier COLLATE NOCASE, 'l', 'LL') = 'GOLLD'",
         r"regexp_replace(tier, '(l)', '\1\1', 'g') || regexp_replace(tier, 'o{1}', tier, 'gi')",
         "strftime(day, repeat('%d', 2))",
+        "printf('%d %*d %.*f 999999999 %%999999999d', 999999999, order_id % 9, 999999999, 2, amount)",
+        "printf('%20000s', tier) || printf('%*s', NULL, tier)",
+        "format('{{:999999999}} {:*>{}} {:.{}f}', 999999999, order_id % 20, amount::DOUBLE, 1)",
+        "(bitstring('1', (order_id % 9 + 1)::INT), bitstring('1'::BIT, 3), bitstring(NULL::BIT, 2))",
         "repeat(tier, (SELECT count(*) FROM freight f WHERE f.order_id = freight.order_id))",
         "repeat('x', row_number() OVER (ORDER BY order_id))",
         "repeat(unnest([tier, 'x']), 2)",
