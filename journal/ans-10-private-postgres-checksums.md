@@ -25,7 +25,7 @@ are then searched for zeroed pages. Later pages begin in a buffer, and none is e
 of the buffers, the server starts again. The thread is gone.
 
 A server takes about 14 MB of shared memory, and needs `pg_prewarm`, which is packaged with `citext`. Zeroing each 512-byte and each 4 KB block of the relation cache files in turn gave
-278 right answers, 140 refused connections, which discard the directory, and no wrong answer. Still without a check: flipped bits in those files, and the temporary file of a statement
+278 right answers, 140 refused connections, which discard the directory, and no wrong answer. Still without a check: the temporary file of a statement
 that spills inside PostgreSQL. A sequential scan can still end early in the second after a truncation.
 
 Tests: `test_damaged_page_is_never_used`, `test_zeroed_files_change_no_definition_of_a_view`. A bit that flips after the start is no longer read or logged,

@@ -6,7 +6,7 @@ import shutil
 import subprocess
 import tempfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from importlib import resources
 from pathlib import Path
@@ -119,6 +119,23 @@ def find_zeroed_file(directory: Path, programs: Path) -> Path | None:
                 if data.startswith(_ZERO_PAGE, offset) and not content.startswith(_ZERO_PAGE, offset):
                     return path
     return None
+
+
+def read_relation_caches(directory: Path) -> dict[Path, bytes]:
+    """Return the files from which each new backend reads the catalogs' definitions. They have no checksum."""
+    contents = {}
+    with suppress(OSError):
+        for path in directory.rglob("pg_internal.init"):
+            contents[path] = path.read_bytes()
+    return contents
+
+
+def remove_changed_caches(contents: Mapping[Path, bytes]) -> None:
+    """Remove the files that differ from `contents`. The next backend reads the catalogs instead."""
+    for path, content in contents.items():
+        with suppress(OSError):
+            if path.read_bytes() != content:
+                path.unlink()
 
 
 def _list_relation_files(programs: Path) -> Iterator[tuple[Path, bytes]]:

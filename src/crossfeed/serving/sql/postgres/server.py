@@ -36,6 +36,8 @@ from crossfeed.serving.sql.postgres.data_directory import (
     find_truncated_file,
     find_zeroed_file,
     has_free_space,
+    read_relation_caches,
+    remove_changed_caches,
     remove_data_directories,
 )
 from crossfeed.serving.sql.postgres.programs import (
@@ -103,6 +105,7 @@ class PostgresServer:
         self._directory_descriptor = -1
         self._next_file_check_at = 0.0
         self._data_directory = directory
+        self._relation_caches: dict[Path, bytes] = {}
         self._role_names: set[str] = set()
         self._idle_connections: deque[Connection] = deque()
         self._busy_connections: set[Connection] = set()
@@ -290,6 +293,7 @@ class PostgresServer:
     def _open_connection(self, user_name: str, options: str = "") -> psycopg.Connection:
         if process := self._process:  # Nothing could interrupt the wait for a paused server.
             process.send_signal(signal.SIGCONT)
+        remove_changed_caches(self._relation_caches)
         self._connect_times[threading.get_ident()] = time.monotonic()
         try:
             return psycopg.connect(self._build_connection_string(user_name, options), autocommit=True)
@@ -338,6 +342,7 @@ class PostgresServer:
         self._directory_descriptor = os.open(directory, os.O_PATH)
         self.start_count += 1
         self._role_names.clear()
+        self._relation_caches = {}
         connection_string = (
             f"{self._build_connection_string(OWNER_ROLE)} connect_timeout={_PING_TIMEOUT_SECONDS}"
         )
@@ -359,6 +364,7 @@ class PostgresServer:
 
     def _load_pages(self, programs: Path) -> None:
         with translate_server_errors(), self._open_owner_connection() as owner:
+            self._relation_caches = read_relation_caches(self._data_directory)
             owner.run_script(_LOAD_PAGES_SQL)
         if path := find_zeroed_file(self._data_directory, programs):
             raise DataDirectoryError(f"{path} has a page of zeros")
