@@ -7,3 +7,7 @@
 **Fix:** `init` puts `view_` before such a name. Refusing these names was rejected, since files that have one must keep working: `public.pg_settings` reads the view.
 
 **Test:** `test_written_view_is_not_named_like_a_catalog_table`
+
+**Searching `public` first was tried,** as `search_path = public, pg_catalog` with a view named `pg_type`. `TABLE pg_type` then read the view, and psycopg's `TypeInfo.fetch` failed with 42703,
+since drivers name catalog tables without a schema too. One text cannot mean both, and the gateway promises PostgreSQL's meaning.
+`test_unqualified_name_of_a_view_hides_a_catalog_table` is expected to fail.

@@ -1,6 +1,7 @@
 """The follower, on a directory of layers that the test commits itself."""
 
 import asyncio
+import contextlib
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
@@ -482,6 +483,23 @@ def test_slow_update_of_a_view_fails_no_query_of_another(
 
     set_follower_limits(monkeypatch, timeout_seconds, poll_count)
     run_during_slow_update(gateway, storage, monkeypatch, check_queries)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a snapshot withholds a view that is behind")
+def test_transaction_reads_a_view_that_catches_up_after_its_first_query(gateway, storage, monkeypatch):
+    rows = []
+
+    def check_queries(resumed, scopes):
+        with gateway.connect(autocommit=False) as connection:
+            connection.execute("FROM b")
+            resumed.set()
+            wait_until(lambda: gateway.database.get_latest_views()["a"].status.version == 2)
+            with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+                rows.extend(connection.execute("FROM a"))
+
+    set_follower_limits(monkeypatch, 3600, 1)
+    run_during_slow_update(gateway, storage, monkeypatch, check_queries)
+    assert rows
 
 
 def test_single_statement_waits_only_for_its_own_views(gateway, storage, monkeypatch):

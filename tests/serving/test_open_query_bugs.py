@@ -5,16 +5,27 @@ import pytest
 
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError
+from crossfeed.serving.store.key_index import KeyIndex
 from crossfeed.serving.watchdog import MemoryGrowthLimit
-from tests.serving.gateway import Gateway
+from tests.serving.gateway import ENDLESS_ROWS, Gateway, load_view
 from tests.serving.shards import ShardedGateway
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="DuckDB does not count one value")
-def test_concatenation_beyond_the_memory_limit_is_refused(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "strlen(repeat('x', 300000) || i)",
+        "strlen(list_reduce(range(i, i + 17)::VARCHAR[], lambda text, item: text || text))",
+        "strlen(printf('%' || (300000 + i) || 'd', i))",
+        "strlen(repeat('x', 300000 + i))" + " + i" * 100,
+    ],
+    ids=["operator", "list_reduce", "computed_format", "deep_query"],
+)
+def test_concatenation_beyond_the_memory_limit_is_refused(tmp_path, monkeypatch, expression):
     # The watchdog can cancel the query only after the vector is built, and only if it polls in time.
     monkeypatch.setattr("crossfeed.serving.watchdog.POLL_INTERVAL_SECONDS", 3600)
-    sql = "SELECT sum(strlen(repeat('x', 300000) || i)) FROM range(2000) t(i)"
+    sql = f"SELECT sum({expression}) FROM range(2000) t(i)"
     with (
         Gateway(tmp_path, memory_limit="512MB", dialect="duckdb") as gateway,
         gateway.connect() as connection,
@@ -69,3 +80,65 @@ def test_range_bound_may_exceed_the_type_of_its_key(connection):
     frame = "ORDER BY n RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING"
     sql = f"SELECT count(*) OVER ({frame}) FROM (SELECT 2147483647 AS n FROM freight LIMIT 1) t"
     assert connection.execute(sql).fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.QueryCanceled, reason="the whole join is sorted")
+@pytest.mark.parametrize(
+    "join",
+    [f"LEFT JOIN ({ENDLESS_ROWS.replace(',', ' CROSS JOIN')})", f"JOIN (SELECT FROM {ENDLESS_ROWS}) s"],
+    ids=["outer_join", "subquery"],
+)
+def test_window_over_a_series_that_leads_a_join_streams(connection, join):
+    connection.execute("SET statement_timeout = '1s'")
+    sql = f"SELECT row_number() OVER () FROM generate_series(1, 10) k {join} ON true LIMIT 1"
+    assert connection.execute(sql).fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.DivisionByZero, reason="a guard repeats its operand")
+@pytest.mark.parametrize(
+    "guard",
+    [
+        "order_id > (SELECT min(order_id) FROM freight)",
+        "order_id > random()",
+        f"strpos('0{'x' * 10_000}', order_id::text) = 0",
+    ],
+    ids=["subquery", "volatile_call", "long_text"],
+)
+def test_operand_that_an_unrepeatable_one_excludes_causes_no_error(connection, guard):
+    sql = f"SELECT {guard} AND 100 / order_id > 9 FROM freight"
+    assert connection.execute(sql).fetchall().count((True,)) == 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pg_catalog precedes the search_path")
+def test_unqualified_name_of_a_view_hides_a_catalog_table(postgres_gateway):
+    load_view(postgres_gateway.database, "pg_settings", "SELECT 7 AS id")
+    with postgres_gateway.connect() as connection:
+        assert connection.execute("SELECT count(*) FROM pg_settings").fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.NotSupportedError, reason="the whole document is checked")
+def test_clock_word_outside_the_path_of_a_date_is_ignored(connection):
+    document = '{"day": "2024-01-01", "note": "today"}'
+    sql = f"SELECT JSON_VALUE('{document}', '$.day' RETURNING date)::text"
+    assert connection.execute(sql).fetchall() == [("2024-01-01",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a further sort key would split the peers")
+def test_input_order_reaches_a_rows_frame_that_excludes_peers(tmp_path):
+    source = "(SELECT id, id % 7 AS lane FROM items ORDER BY lane, id DESC) s"
+    sql = f"SELECT id, max(id) OVER (ORDER BY lane ROWS 1 PRECEDING EXCLUDE GROUP) FROM {source}"
+    with Gateway(tmp_path, threads=1) as gateway, gateway.connect() as connection:
+        load_view(gateway.database, "items", "SELECT i AS id FROM range(100) t(i)")
+        rows = connection.execute(f"SELECT id FROM ({sql}) t WHERE max >= 0")
+        assert {row[0] for row in rows} == {93, 94, 95, 96, 97, 99}
+
+
+@pytest.mark.xfail(strict=True, raises=SqlError, reason="only evictable rows are subtracted from the growth")
+def test_key_index_of_a_loading_view_is_no_growth_of_a_query(tmp_path):
+    with Gateway(tmp_path, memory_limit="512MB") as gateway:
+        limit, query, key_index = MemoryGrowthLimit(gateway.database), Cancellation(), KeyIndex(1)
+        query.admitted_at = 1.0
+        for row_count in (0, 200_000_000):
+            key_index.clear_rows(row_count)  # Its pages are never touched, so they take no memory.
+            limit.check_queries([query], 2**28 + key_index.byte_count)
+    query.raise_if_canceled()

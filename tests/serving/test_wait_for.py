@@ -97,6 +97,21 @@ def test_served_position_that_names_its_log_ends_the_wait_during_an_outage(gatew
         check_wait_times_out(connection, f"'erp', '{'b' * 40}:7'")
 
 
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.QueryCanceled, reason="an LSN names no generation")
+def test_served_lsn_ends_the_wait_during_an_outage(gateway):
+    gateway.head = HeadRead(1, None)
+    with gateway.connect() as connection:
+        connection.execute("SET statement_timeout = 500")
+        assert connection.execute("SELECT crossfeed.wait_for('erp', '0/1')").fetchone() == (True,)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the replica's head is readable")
+def test_head_of_a_replica_with_an_unknown_lag_does_not_end_the_wait(gateway):
+    gateway.database.set_status(build_status(complete_at=time.time() + 3600, is_lag_known=False))
+    with gateway.connect() as connection, pytest.raises(psycopg.Error):
+        connection.execute("SET statement_timeout = '60s'; SELECT crossfeed.wait_for('erp')")
+
+
 def test_outage_of_another_source_does_not_delay_a_served_position(gateway):
     gateway.database.set_status(build_status(status="stale", complete_at=1000.0))
     with gateway.connect() as connection:
