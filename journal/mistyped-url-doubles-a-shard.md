@@ -8,6 +8,12 @@
 
 **Fix:** After an edit of its URL, a capture also queries the URL of each shard that has the same database identifier, and compares the present locations.
 
-**Limit:** If that URL is unreachable from this capture, only the stored locations are compared. Waiting would stop clusters in which each capture reaches only its own shard.
+If that URL is unreachable from this capture, a new log is refused in a database that has the other shard's slot.
 
-**Test:** `test_edited_url_of_another_shards_restarted_server_is_refused`
+**Cost:** A clone with a copy of that slot also waits, until the other URL answers or the copy is dropped.
+
+**Limit:** Without that slot, as in other stores or on a promoted standby that lacks it, only the stored locations are compared. Waiting would stop, for good,
+clusters in which each capture reaches only its own shard. Nodes whose files share no URL have the same limit.
+
+**Tests:** `test_edited_url_of_another_shards_restarted_server_is_refused`, `test_clone_with_a_copy_of_another_shards_slot_is_captured`, and
+`test_edited_url_of_an_unreachable_shards_restarted_server_is_refused`, whose cases without a slot are expected to fail.

@@ -5,12 +5,13 @@ import subprocess
 
 import pytest
 
-from crossfeed.cluster.capture.identity import is_other_server
+from crossfeed.cluster.capture.identity import drop_logs, is_other_server
 from crossfeed.config.sources import PostgresConfig
 from crossfeed.sources.registry import create_source
 from crossfeed.testbed.servers import PostgresServer
 from tests.cli.support import execute_sql, list_replication_objects, run_command, write_config
 from tests.rebuild.support import ObservedPipeline
+from tests.sources.postgres.database import Database, create_standby
 
 
 def test_first_shard_is_released_by_a_reload_and_cannot_be_removed_while_stopped(tmp_path, create_database):
@@ -166,3 +167,35 @@ def test_slot_is_released_after_a_reload_with_a_physical_clone(tmp_path):
             assert pipeline.reload()
             pipeline.wait_for(lambda: not list_replication_objects(original.url))
             pipeline.wait_for(lambda: pipeline.query("SELECT id FROM ids") == [(7,)])
+
+
+@pytest.mark.parametrize("keeps_original", [False, True])
+def test_writable_host_is_released_once_it_has_left_the_url(tmp_path, keeps_original):
+    def write_url(url):
+        return write_config(tmp_path, {"east": url}, {"ids": "SELECT id FROM east.orders"})
+
+    with PostgresServer(tmp_path / "original") as original, Database(original.url) as database:
+        database.execute("CREATE TABLE orders (id int PRIMARY KEY)")
+        with create_standby(database, tmp_path / "standby") as standby:
+            url = original.url.replace(f":{original.port}", f":{original.port},127.0.0.1:{standby.port}")
+            kept, removed = (original, standby) if keeps_original else (standby, original)
+            with ObservedPipeline(write_url(url), worker_count=1) as pipeline:
+                pipeline.wait_for_status("ids", "fresh")
+                pipeline.wait_for(lambda: list_replication_objects(standby.url))
+                execute_sql(standby.url, "SELECT pg_promote()")
+                write_url(kept.url)
+                assert pipeline.reload()
+                pipeline.wait_for(lambda: not list_replication_objects(removed.url))
+                execute_sql(kept.url, "INSERT INTO orders VALUES (7)")
+                pipeline.wait_for(lambda: pipeline.query("SELECT id FROM ids") == [(7,)])
+                assert pipeline.read_generations("ids", "east") == [1 if keeps_original else 2]
+
+
+def test_publication_of_a_moved_shard_is_dropped_after_an_interrupted_drop(create_database):
+    url = create_database()
+    kept_names = ["crossfeed_id_east_1_0", "crossfeed_id_east_2", "crossfeed_other_east_1"]
+    for name in ("crossfeed_id_east_1", *kept_names):
+        execute_sql(url, f"CREATE PUBLICATION {name}")
+    source = create_source("east", 0, PostgresConfig(type="postgres", urls=[url]), "id")
+    drop_logs(source, lambda shard_id: shard_id.shard != 2)
+    assert list_replication_objects(url) == kept_names

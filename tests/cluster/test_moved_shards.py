@@ -14,7 +14,7 @@ from crossfeed.cluster.capture.identity import (
 )
 from crossfeed.cluster.capture.retention import abandon_log
 from crossfeed.config.definitions import UNKNOWN_URL
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.sources.identity import SourceIdentity
 from crossfeed.storage.metadata_store import SqliteMetadataStore
@@ -138,4 +138,59 @@ def test_edited_url_of_another_shards_restarted_server_is_refused(tmp_path, othe
     with pytest.raises(TransientError, match="same"):
         verify_identity(source, [], own, metadata)
     other_source.fetch_identity.side_effect = TransientError("unreachable")
-    assert verify_identity(source, [], own, metadata) == database_id
+    assert verify_identity(create_source("aA", 1, database_id), [], own, metadata) == database_id
+
+
+UNIDENTIFIED_SERVER = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="without a slot, nothing identifies a restarted server"
+)
+
+
+@pytest.mark.parametrize("other_urls", ["ab", "xy"], ids=["same file", "no common URL"])
+@pytest.mark.parametrize("database_id", ["id", pytest.param("", marks=UNIDENTIFIED_SERVER)])
+def test_edited_url_of_an_unreachable_shards_restarted_server_is_refused(
+    tmp_path, other_source, database_id, other_urls
+):
+    metadata = SqliteMetadataStore(tmp_path / "metadata")
+    other, own = create_records(metadata)
+    record_session(create_source(other_urls, 0, database_id), other)
+    record_session(create_source("ab", 1, database_id), own)
+    other.write(replace(other.value, checkpoint=Checkpoint(Position(1, 1)), locations=frozenset("a")))
+    other_source.fetch_identity.side_effect = TransientError("unreachable")
+    with pytest.raises(TransientError, match="shard 0"):
+        verify_identity(create_source("aA", 1, database_id, [0] if database_id else []), [], own, metadata)
+
+
+@pytest.mark.parametrize(
+    ("urls", "checkpoint", "error"),
+    [
+        pytest.param("aB", None, None, id="the original answers"),
+        pytest.param("aB", Checkpoint(Position(1, 1)), TransientError("unreachable"), id="the log continues"),
+        pytest.param("ab", None, TransientError("unreachable"), id="the URL is not edited"),
+    ],
+)
+def test_clone_with_a_copy_of_another_shards_slot_is_captured(
+    tmp_path, other_source, urls, checkpoint, error
+):
+    metadata = SqliteMetadataStore(tmp_path / "metadata")
+    other, own = create_records(metadata)
+    for shard, record in enumerate((other, own)):
+        record_session(create_source("ab", shard, "id"), record)
+    other.write(replace(other.value, checkpoint=Checkpoint(Position(1, 1)), locations=frozenset("a")))
+    own.write(replace(own.value, checkpoint=checkpoint))
+    other_source.fetch_identity.side_effect = error
+    assert verify_identity(create_source(urls, 1, "id", [0, 1]), [], own, metadata) == "id"
+
+
+@pytest.mark.xfail(strict=True, raises=TransientError, reason="the digest of a URL omits its user")
+def test_reordering_of_urls_that_differ_only_by_user_is_a_gap(tmp_path, other_source):
+    metadata = SqliteMetadataStore(tmp_path / "metadata")
+    urls, records = ["postgresql://east@pooler", "postgresql://west@pooler"], create_records(metadata)
+    for shard, (record, database_id) in enumerate(zip(records, ("east", "west"), strict=True)):
+        record_session(create_source(urls, shard, database_id), record)
+        record.write(
+            replace(record.value, checkpoint=Checkpoint(Position(1, 1)), locations=frozenset([database_id]))
+        )
+    other_source.fetch_identity.return_value = SourceIdentity(frozenset(["east"]), "east")
+    with pytest.raises(LogGapError):
+        verify_identity(create_source(urls[::-1], 0, "west", [1]), [], records[0], metadata)

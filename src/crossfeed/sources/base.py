@@ -414,6 +414,14 @@ class Source(ABC, Generic[ConfigT]):
         """Return the shard indexes under which `holds_log` is true for this URL, as after a reordering."""
         return []
 
+    def list_shards_with_objects(self) -> list[int]:
+        """Like `list_shards_with_logs`, but include the shards whose `drop` was interrupted."""
+        return self.list_shards_with_logs()
+
+    def list_server_urls(self) -> list[str]:
+        """Return the URL, or one for each server if it is ambiguous because several accept writes."""
+        return [self.context.url]
+
     def drop(self, keeps_other_databases: bool = False) -> None:
         """Remove everything that sessions of this pipeline have created in the source.
 

@@ -1,5 +1,6 @@
 import contextlib
 import shutil
+import threading
 from unittest.mock import Mock
 
 import psycopg
@@ -7,7 +8,8 @@ import pytest
 
 from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.sources.postgres import blocked_tables, primary_monitor
-from crossfeed.sources.registry import create_source
+from crossfeed.sources.postgres.connection import probe_server
+from crossfeed.sources.rate_limit import ThrottledError
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
@@ -334,20 +336,14 @@ def test_running_session_notices_a_second_writable_host(primary, tmp_path, monke
                 replica.read_until(lambda: False)
 
 
-@pytest.mark.xfail(strict=True, raises=TransientError, reason="the previous URL names two primaries")
-def test_previous_url_with_two_writable_hosts_releases_the_slot(primary, tmp_path):
-    with create_standby(primary, tmp_path / "standby") as server, Database(server.url) as promoted:
-        url = primary.url.replace(
-            f":{primary.server.port}", f":{primary.server.port},127.0.0.1:{server.port}"
-        )
-        with primary.replicate("orders"):
-            promoted.execute("SELECT pg_promote()")
-            context = primary.source.context
-            config = context.config.model_copy(update={"urls": [url]})
-            create_source(context.source_name, context.shard, config, context.pipeline_id).drop()
-            assert not primary.fetch_value(
-                "SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical'"
-            )
+def test_connection_limit_is_throttling_whatever_the_last_host_answers(primary):
+    primary.execute("CREATE ROLE limited LOGIN CONNECTION LIMIT 0")
+    with Proxy(primary.server.port) as unreachable:
+        unreachable.cut("reset")
+        hosts = f"{LOOPBACK_HOST}:{primary.server.port},{LOOPBACK_HOST}:{unreachable.port}"
+        source = create_postgres_source(f"postgresql://limited@{hosts}/postgres")
+        with pytest.raises(ThrottledError, match="too many connections"):
+            probe_server(source.context, threading.Event())
 
 
 def test_running_session_notices_that_its_only_host_leads_to_a_new_primary(primary, standby, monkeypatch):
@@ -413,3 +409,9 @@ def test_former_primary_that_is_listed_first_is_not_followed(primary, tmp_path, 
             replica.source = primary.source
             with pytest.raises(LogGapError, match="has diverged"):
                 replica.reopen()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a physical copy looks like a failover")
+def test_physical_copy_has_another_database_id(primary, standby):
+    standby.execute("SELECT pg_promote()")
+    assert standby.source.fetch_identity([]).database_id != primary.source.fetch_identity([]).database_id

@@ -170,6 +170,12 @@ def test_attachment_during_a_backfill_is_a_gap(parts):
         run_during_backfill(parts, ATTACH_SPARE)
 
 
+@pytest.mark.xfail(strict=True, raises=LogGapError, reason="a truncated partition may have had rows")
+def test_attachment_of_an_empty_partition_during_a_backfill_needs_no_repair(parts):
+    parts.execute("TRUNCATE spare")
+    run_during_backfill(parts, ATTACH_SPARE)
+
+
 @pytest.mark.parametrize("is_dropped_before_upgrade", [False, True])
 def test_state_that_was_stored_without_bounds_resumes(parts, is_dropped_before_upgrade):
     with parts.replicate("parts") as replica:

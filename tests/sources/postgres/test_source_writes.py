@@ -33,9 +33,10 @@ def test_table_leaves_the_publication_until_its_identity_is_corrected(orders, st
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="only a running capture can remove the table")
-def test_update_succeeds_while_capture_is_stopped(orders):
+@pytest.mark.parametrize("statement", ["ALTER TABLE orders DROP CONSTRAINT orders_pkey", VIRTUAL_COLUMN])
+def test_update_succeeds_while_capture_is_stopped(orders, statement):
     with orders.replicate("orders"):
-        orders.execute("ALTER TABLE orders DROP CONSTRAINT orders_pkey")
+        orders.execute(statement)
     assert orders.execute(UPDATE).rowcount == 100
 
 

@@ -17,7 +17,6 @@ import itertools
 import logging
 import re
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -111,9 +110,20 @@ def create_previous_source(source: Source, record: CaptureRecord) -> Source | No
     return None if url is None else _create_source_at(source, source.context.shard, url)
 
 
+def list_previous_servers(previous: Source, current: Source) -> list[Source]:
+    """Return a source for each server of `previous`, unless its URL only has outdated credentials."""
+    if _digest_url(previous.context.url) == _digest_url(current.context.url):
+        return [previous]
+    return [_create_source_at(previous, previous.context.shard, url) for url in previous.list_server_urls()]
+
+
 def drop_logs(source: Source, is_obsolete: Callable[[ShardId], bool]) -> None:
     """Release what the database of `source` holds for each shard that `is_obsolete`."""
-    for shard in source.list_shards_with_logs():
+    _drop_shards(source, source.list_shards_with_objects(), is_obsolete)
+
+
+def _drop_shards(source: Source, shards: Sequence[int], is_obsolete: Callable[[ShardId], bool]) -> None:
+    for shard in shards:
         if is_obsolete(ShardId(source.context.source_name, shard)):
             _create_source_at(source, shard, source.context.url).drop(keeps_other_databases=True)
 
@@ -141,7 +151,7 @@ def drop_logs_of_moved_shards(source: Source, database_id: str, metadata: Metada
 
     try:
         if len(source.context.config.urls) > 1:
-            drop_logs(source, has_left)
+            _drop_shards(source, source.list_shards_with_logs(), has_left)
     except (ConfigError, DataError) as error:
         _logger.warning("%s may still hold the replication slot of another shard: %s", database_id, error)
 
@@ -211,8 +221,17 @@ def _check_other_shards(
         is_edited = not matches_last_url(source.context.url, record)
         is_current = other.checkpoint and other.url_digest == _digest_url(url)
         if is_edited and is_current and other.database_id == identity.database_id:
-            with suppress(CrossfeedError):  # One unreachable shard must not stop another.
+            try:
                 return other.locations | _create_source_at(source, shard, url).fetch_identity([]).locations
+            except CrossfeedError as error:
+                # An unreachable shard stops only a new log in a database that has its slot.
+                if record.checkpoint is None and shard in source.list_shards_with_logs():
+                    raise TransientError(
+                        f"the edited URL of {source.context.label} leads to a database with the replication "
+                        f"slot of shard {shard}, whose server cannot be compared with it: {error.message}",
+                        "Correct the URL. If it leads to a clone of that server, make the URL of shard "
+                        f"{shard} reachable, or drop the clone's copy of the slot.",
+                    ) from None
         return other.locations
 
     name, own_shard = source.context.source_name, source.context.shard

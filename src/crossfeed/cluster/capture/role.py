@@ -20,6 +20,7 @@ from crossfeed.cluster.capture.identity import (
     find_previous_url,
     is_other_server,
     is_url_edited,
+    list_previous_servers,
     matches_last_url,
     store_database_id,
     verify_identity,
@@ -322,11 +323,12 @@ class _ActiveCapture:
             errors = RepeatedErrorLog(f"{previous_id} may still hold this pipeline's replication slot")
             while not is_obsolete():
                 try:
-                    # The previous URL may lead to the new database.
-                    if previous_id == database_id and not is_other_server(source, self._source):
-                        return
-                    if source.fetch_identity([]).database_id == previous_id and not is_obsolete():
-                        source.drop(keeps_other_databases=True)
+                    for server in list_previous_servers(source, self._source):
+                        # The previous URL may lead to the new database.
+                        if previous_id == database_id and not is_other_server(server, self._source):
+                            continue
+                        if server.fetch_identity([]).database_id == previous_id and not is_obsolete():
+                            server.drop(keeps_other_databases=True)
                     return
                 except CrossfeedError as error:
                     errors.set_error(str(error))

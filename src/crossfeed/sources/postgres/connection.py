@@ -12,7 +12,7 @@ from typing import Any
 import psycopg
 from psycopg import generators, pq
 from psycopg.abc import Params, PQGen, Query
-from psycopg.conninfo import conninfo_attempts, conninfo_to_dict
+from psycopg.conninfo import conninfo_attempts, conninfo_to_dict, make_conninfo
 
 from crossfeed.model.errors import (
     ConfigError,
@@ -190,7 +190,10 @@ def _open_connection(context: ShardContext, cancelled: threading.Event, **overri
     try:
         connection = Connection.connect(autocommit=True, **parameters)
     except psycopg.Error as error:
-        cause = " ".join(str(error).removeprefix("connection failed: ").splitlines()[0].split())
+        # The first line is the last host's error, and later lines have those of all hosts.
+        lines = str(error).splitlines()
+        line = next((line for line in lines if re.search(_CONNECTION_LIMIT_PATTERN, line)), lines[0])
+        cause = " ".join(line.split("connection failed: ", 1)[-1].split())
         message = f"{context.label}: cannot connect to PostgreSQL: {cause}"
         if re.search(_CONNECTION_LIMIT_PATTERN, cause):
             raise ThrottledError(message) from None
@@ -224,11 +227,10 @@ def probe_server(
     return None if is_standby else start_time, address
 
 
-def _sort_hosts(context: ShardContext, cancelled: threading.Event) -> dict[str, str]:
-    """Return the libpq parameters that list the URL's hosts with the primary first.
-
-    Raise `TransientError` for two primaries, since the application may be writing to either.
-    """
+def _probe_hosts(
+    context: ShardContext, cancelled: threading.Event
+) -> tuple[list[dict[str, str]], list[dict[str, str]]]:
+    """Return the URL's addresses, starting with the one that libpq chooses, and one for each primary."""
     primaries: dict[object, dict[str, str]] = {}  # By start time, since a server can have several addresses.
 
     def probe_host(**overrides: Any) -> dict[str, str]:
@@ -241,8 +243,26 @@ def _sort_hosts(context: ShardContext, cancelled: threading.Event) -> dict[str, 
             addresses.append(address)
             with suppress(CrossfeedError, psycopg.Error):
                 probe_host(connect_timeout=OTHER_HOST_TIMEOUT_SECONDS, **address)
+    return addresses, list(primaries.values())
+
+
+def split_ambiguous_url(context: ShardContext) -> list[str]:
+    """Return a connection string for each primary if the URL leads to several, and otherwise the URL."""
+    if not has_several_hosts(context):
+        return [context.url]
+    with translate_errors(context):
+        _, primaries = retry_throttled(lambda: _probe_hosts(context, threading.Event()))
+    return [make_conninfo(context.url, **item) for item in primaries] if len(primaries) > 1 else [context.url]
+
+
+def _sort_hosts(context: ShardContext, cancelled: threading.Event) -> dict[str, str]:
+    """Return the libpq parameters that list the URL's hosts with the primary first.
+
+    Raise `TransientError` for two primaries, since the application may be writing to either.
+    """
+    addresses, primaries = _probe_hosts(context, cancelled)
     if len(primaries) > 1:
-        names = " and ".join(f"{item['host']}:{item['port']}" for item in primaries.values())
+        names = " and ".join(f"{item['host']}:{item['port']}" for item in primaries)
         raise TransientError(
             f"{context.label}: the URL is ambiguous, because the servers {names} accept writes",
             "Stop the one that the application does not use, or remove it from the URL.",

@@ -10,7 +10,7 @@ from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, SessionRequest, Sour
 from crossfeed.sources.identity import SourceIdentity
 from crossfeed.sources.postgres.catalog import fetch_catalog
 from crossfeed.sources.postgres.checksums import PostgresChecksums
-from crossfeed.sources.postgres.connection import Connection, ConnectionPool
+from crossfeed.sources.postgres.connection import Connection, ConnectionPool, split_ambiguous_url
 from crossfeed.sources.postgres.copy_stream import compile_receive_kernel
 from crossfeed.sources.postgres.deferred_tables import DeferredTables
 from crossfeed.sources.postgres.held_snapshots import HistoryLimits
@@ -24,6 +24,8 @@ from crossfeed.sources.postgres.session import PostgresSession
 from crossfeed.sources.postgres.slot import drop_slot
 from crossfeed.sources.postgres.tables import describe_table
 from crossfeed.sources.postgres.transactions import fetch_head_lsn
+
+_SLOT_NAMES_QUERY = "SELECT slot_name FROM pg_replication_slots WHERE database = current_database()"
 
 
 class PostgresSource(Source[PostgresConfig]):
@@ -84,19 +86,26 @@ class PostgresSource(Source[PostgresConfig]):
         return self.context.shard in self.list_shards_with_logs()
 
     def list_shards_with_logs(self) -> list[int]:
-        prefix = get_object_name(self.context).rpartition("_")[0]
-        with self._connect() as connection:
-            rows = connection.query(
-                "SELECT slot_name FROM pg_replication_slots "
-                "WHERE slot_name ~ %s AND database = current_database()",
-                [f"^{prefix}_[0-9]+$"],
-            )
-        return [int(name.rpartition("_")[2]) for (name,) in rows]
+        return self._list_shards(_SLOT_NAMES_QUERY)
+
+    def list_shards_with_objects(self) -> list[int]:
+        return self._list_shards(f"{_SLOT_NAMES_QUERY} UNION SELECT pubname FROM pg_publication")
+
+    def list_server_urls(self) -> list[str]:
+        return split_ambiguous_url(self.context)
 
     def drop(self, keeps_other_databases: bool = False) -> None:
         with self._connect() as connection:
             drop_slot(connection, keeps_other_databases)
             drop_publication(connection)
+
+    def _list_shards(self, names_query: str) -> list[int]:
+        prefix = get_object_name(self.context).rpartition("_")[0]
+        with self._connect() as connection:
+            rows = connection.query(
+                f"SELECT name FROM ({names_query}) AS objects (name) WHERE name ~ %s", [f"^{prefix}_[0-9]+$"]
+            )
+        return [int(name.rpartition("_")[2]) for (name,) in rows]
 
     @contextmanager
     def _connect(self) -> Iterator[Connection]:
