@@ -1,10 +1,14 @@
-"""Files of a table's last version are deleted by another program."""
+"""Files of a table's last version are deleted or damaged by another program."""
+
+import shutil
+from pathlib import Path
 
 import pytest
 
 from crossfeed.export.data_files import FileLimits
 from crossfeed.export.exporter import TableExporter
 from crossfeed.export.location import TableLocation, get_commit_name
+from crossfeed.model.errors import TransientError
 from tests.export.readers import count_text_rows, read_with_deltalake
 from tests.export.views import RandomView
 
@@ -33,4 +37,45 @@ def test_lost_commit_is_published_again(storage, export):
         exporter.export_latest_version()
     TableLocation(export).store.delete([get_commit_name(1)])
     exporter.export_latest_version()
+    assert count_text_rows(read_with_deltalake(export)) == count_text_rows(view.expected[view.version])
+
+
+@pytest.mark.parametrize("prefix", ["part", "deletion_vector"])
+def test_table_is_rewritten_once_the_exporter_reads_a_corrupt_file(storage, export, prefix):
+    view = RandomView(storage)
+    exporter = TableExporter(storage, "view", export, 1)
+    for insert_count, delete_count in ((100, 0), (0, 1)):
+        view.commit_changes(insert_count, delete_count=delete_count)
+        exporter.export_latest_version()
+    [path] = Path(export.url).glob(f"{prefix}*")
+    path.write_bytes(b"\xff" * path.stat().st_size)
+    view.commit_changes(delete_count=50)  # The exporter extends the vector, and then compacts the file.
+    exporter.export_latest_version()
+    assert count_text_rows(read_with_deltalake(export)) == count_text_rows(view.expected[view.version])
+
+
+@pytest.fixture
+def view_with_lost_state(storage, export):
+    view = RandomView(storage)
+    view.commit_changes(10)
+    TableExporter(storage, "view", export, 1).export_latest_version()
+    [path] = Path(export.url).glob("_crossfeed/state-*")
+    path.unlink()
+    view.commit_changes(10)
+    return view
+
+
+def test_lost_state_object_is_reported_with_a_remedy(storage, export, view_with_lost_state):
+    view, exporter = view_with_lost_state, TableExporter(storage, "view", export, 2)
+    with pytest.raises(TransientError, match=r"(?s)state-.*delete everything"):
+        exporter.export_latest_version()
+    shutil.rmtree(export.url)
+    exporter.export_latest_version()
+    assert count_text_rows(read_with_deltalake(export)) == count_text_rows(view.expected[view.version])
+
+
+@pytest.mark.xfail(strict=True, raises=TransientError, reason="the list of files is not rebuilt from the log")
+def test_table_that_has_lost_its_state_object_is_rewritten(storage, export, view_with_lost_state):
+    view = view_with_lost_state
+    TableExporter(storage, "view", export, 2).export_latest_version()
     assert count_text_rows(read_with_deltalake(export)) == count_text_rows(view.expected[view.version])

@@ -18,7 +18,7 @@ from crossfeed.export.location import PRIVATE_DIRECTORY
 from crossfeed.export.schema import ExportSchema
 from crossfeed.export.statistics import format_statistics
 from crossfeed.model.concurrency import map_in_threads
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import UnreadableObjectError
 from crossfeed.sources.delta.actions import DeletionVector
 from crossfeed.sources.delta.deletion_vectors import (
     RECORD_OVERHEAD,
@@ -76,7 +76,7 @@ def read_deleted_indexes(store: ObjectStore, file: DataFile) -> BitMap64:
         store.get(name, vector.offset or 0, vector.size_in_bytes + RECORD_OVERHEAD)
     )
     if indexes is None:
-        raise TransientError(f"the file {name} is corrupt: its checksum does not match")
+        raise UnreadableObjectError(f"the file {name} is corrupt: its checksum does not match")
     return indexes
 
 
@@ -92,7 +92,7 @@ def read_rows(store: ObjectStore, schema: ExportSchema, file: DataFile, is_selec
         parquet_file = pq.ParquetFile(pa.BufferReader(store.get(file.path)), page_checksum_verification=True)
         data = parquet_file.read(use_threads=False)
     except (OSError, pa.ArrowInvalid) as error:
-        raise TransientError(f"the file {file.path} is corrupt: {error}") from error
+        raise UnreadableObjectError(f"the file {file.path} is corrupt: {error}") from error
     keys = read_table(store, file.keys)
     return pa.table([*keys.columns, *data.columns], [*keys.column_names, *schema.data_names]).filter(
         is_selected

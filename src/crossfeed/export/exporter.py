@@ -78,8 +78,13 @@ class TableExporter:
         budget = _COMPACTION_BUDGET * (1 + max(_sum_dead_fill(log) - old_dead_fill, 0))
         if chosen := choose_files_to_rewrite(log.head.files, budget):
             edit = TableEdit(writer, log.head.files)
-            edit.rewrite_files(chosen)
-            self._commit_files(log, writer, view, edit.finish(), is_data_change=False)
+            try:
+                edit.rewrite_files(chosen)
+            except UnreadableObjectError as error:
+                _logger.warning("the export of view %r rewrites all rows: %s", view.name, error)
+                self._export_all_rows(log, writer, view)
+            else:
+                self._commit_files(log, writer, view, edit.finish(), is_data_change=False)
         log.collect_garbage()
         log.write_checkpoint_if_due()
         return True

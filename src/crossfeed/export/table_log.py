@@ -49,7 +49,7 @@ from crossfeed.export.location import (
     parse_file_version,
 )
 from crossfeed.model.concurrency import map_concurrently
-from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.model.errors import ConfigError, TransientError, UnreadableObjectError
 from crossfeed.storage.encoding import encode_header, read_header
 from crossfeed.storage.export_record import ExportedVersion, ExportRecord
 from crossfeed.storage.owned_record import OwnedRecord
@@ -103,7 +103,10 @@ class TableLog:
         self._unpublished_commit: bytes | None = None
         self._claim_location()
         if head := record.value.head:
-            state = self._read_state(head.state_name)
+            try:
+                state = self._read_state(head.state_name)
+            except UnreadableObjectError as error:
+                raise TransientError(error.message, RESET_HINT) from None
             self.head, now = state.version, get_retention_time()
             # An earlier release may have stored a time from a system clock that was ahead.
             self._checkpoints = [
