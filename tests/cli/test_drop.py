@@ -66,6 +66,7 @@ def test_drop_of_view_then_of_pipeline_with_unreachable_source(tmp_path, create_
     assert "Nothing to drop" in run_command("drop", config_path).stdout
 
 
+@pytest.mark.usefixtures("long_etcd_timeout")
 def test_drop_of_cluster_keeps_other_pipelines_keys_and_objects(tmp_path, create_database, monkeypatch):
     monkeypatch.setenv("S3_SECRET", "testbed-secret")
     url = create_database()

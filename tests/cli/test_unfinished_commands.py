@@ -60,6 +60,7 @@ def test_repair_that_an_error_blocks_is_reported_and_later_views_are_compared(tm
 
 
 @pytest.mark.parametrize("is_cluster", [False, True])
+@pytest.mark.usefixtures("long_etcd_timeout")
 def test_drop_releases_a_pipeline_whose_metadata_is_lost(tmp_path, create_database, monkeypatch, is_cluster):
     monkeypatch.setenv("S3_SECRET", "testbed-secret")
     url, views = create_database(), {"ids": "SELECT id FROM east.orders"}

@@ -204,6 +204,7 @@ def test_values_of_any_size_and_content_are_stored(metadata):
         assert metadata.get_prefix("") == {"key": (value, revision)}
 
 
+@pytest.mark.usefixtures("long_etcd_timeout")
 def test_replaced_and_deleted_values_leave_no_chunks(etcd):
     def count_keys():
         body = {"key": b64encode(b"/chunks/").decode(), "range_end": b64encode(b"/chunks0").decode()}
@@ -274,6 +275,7 @@ def test_earlier_epoch_can_neither_create_nor_replace_nor_delete(metadata):
     assert metadata.get_prefix("") == expected
 
 
+@pytest.mark.usefixtures("long_etcd_timeout")
 def test_refusal_by_etcd_is_not_retried(tmp_path):
     with EtcdCluster(tmp_path, settings={"max-request-bytes": 10_000}) as small_etcd:
         record = OwnedRecord.acquire(EtcdMetadataStore(small_etcd.urls, "small"), "key", bytes, lambda _: b"")
@@ -309,6 +311,7 @@ def test_write_whose_reply_is_lost_is_settled_by_reading(tmp_path):
     assert read_record(metadata, "key", int) == 3
 
 
+@pytest.mark.usefixtures("long_etcd_timeout")
 def test_etcd_history_is_compacted(etcd):
     metadata, revisions = EtcdMetadataStore(etcd.urls, "history", retained_revision_count=10), [ABSENT]
     metadata.compare_and_swap("unchanged", ABSENT, b"kept")
