@@ -47,6 +47,11 @@ At 91f1997, again beside other work, and with every sample exact:
 At 18b076a, with a load average of about 40, it failed in one of 23 faults. `slow:coordinator` cost 10.9 s against 10: the standby took over after 5.5 s, and its first step
 took 3.4 s. `slow-link:worker` cost 5.4 s, and during `pause:minio:90` the export lagged by 21.7 s. All 49 sampled versions and 24 of the export were exact.
 
+## PostgreSQL's log 10 minutes late
+
+One run of `crossfeed fault-test --order-rate 40000 delay-log:erp:600` at fc3c107, with a load average of 90 to 164 during the catch-up, failed `freshness`. The backlog of 20 GB of WAL took
+92.3 s against 60, and MongoDB's lag reached 9.4 s against 5. All 52 sampled versions were exact. This is [LIMIT-14](limit-14-throughput-short-of-the-lag-bound.md).
+
 ## 35 faults on one machine
 
 Run B of [the audit](audit.md) at 099482e, with kills for its power losses, and further kills, pauses and partitions for its wrong clocks:

@@ -13,7 +13,7 @@ lag now reaches 93 s. The suite asserts the 60 s, and a silent source gets 15 s.
 until their standbys hold the leases. It fails for both when `MIN_SLOW_DELAY` is out of reach.
 
 **Cost and limits:** The checker still compares only sampled versions, and its oracle follows no change of generation.
-The catch-up after 10 minutes is unmeasured.
+[The catch-up after 10 minutes](fault-matrix.md#postgresqls-log-10-minutes-late) misses its limit.
 
 **Test:** `test_delay_without_an_effect_fails_the_run`, `test_view_must_be_stale_within_15_seconds_of_a_silent_source`,
 `test_lease_moves_from_a_slow_node_to_its_standby`
