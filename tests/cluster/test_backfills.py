@@ -53,15 +53,6 @@ def test_scan_from_before_a_gap_delays_no_other_backfill(gap_offset, expected):
     assert list_tables_being_scanned(record) == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a connector ends all backfills of a table together"
-)
-@pytest.mark.parametrize("table_gaps", [{}, {"orders": TableGap((1, 5), "")}])
-def test_repair_without_a_later_gap_does_not_wait_for_a_running_scan(table_gaps):
-    record = start_backfills(BackfillRequest(2, TABLE), BackfillRequest(1, TABLE, 1, is_scanned=False))
-    assert not list_tables_being_scanned(replace(record, table_gaps=table_gaps))
-
-
 @pytest.mark.parametrize("repair_number", [0, 1])
 def test_new_build_reads_a_table_after_the_repair_of_a_published_view(repair_number):
     def select_requests(record):

@@ -191,8 +191,8 @@ class SessionRequest:
 class SourceSession(ABC):
     """An open log, with the reads that are tied to its positions.
 
-    One thread calls `read_log`, `retain_history` and `try_end_backfill`, while the previous batch may not
-    be durable yet. After the first checkpoint, other threads call the other methods concurrently.
+    One thread calls `read_log`, `retain_history`, `try_end_backfill` and `is_table_exact`, while the previous
+    batch may not be durable yet. After the first checkpoint, other threads call the rest concurrently.
     """
 
     @abstractmethod
@@ -273,6 +273,13 @@ class SourceSession(ABC):
 
         Called after each checkpoint, once the log has passed the `high_offset` of every chunk, until it
         returns true.
+        """
+        return True
+
+    def is_table_exact(self, table: TableSchema) -> bool:
+        """Return whether `try_end_backfill` would return true now, without its effects.
+
+        The log goes on as another backfill of `table`, whose chunks it has not passed yet, needs it.
         """
         return True
 

@@ -54,8 +54,8 @@ class Capture:
         )
         self.views = ViewsWithLookups(Catalog(), {})
 
-    def open_session(self, report_progress=lambda _: None, get_time=time.time):
-        arguments = (self.source, self.store, self.record, [self.table], [], self.views, self.totals)
+    def open_session(self, report_progress=lambda _: None, get_time=time.time, requests=()):
+        arguments = (self.source, self.store, self.record, [self.table], requests, self.views, self.totals)
         self.session = CaptureSession(*arguments, report_progress, get_time)
         return contextlib.closing(self.session)
 

@@ -1,6 +1,6 @@
 """Delays a table's comparison until the other builds that need it have asked too, so that one serves all.
 
-All backfills of a table end together. So a new build reads a table only after the published views have.
+A backfill can delay its table's others. So a new build reads a table only after the published views have.
 """
 
 from collections.abc import Iterator, Sequence

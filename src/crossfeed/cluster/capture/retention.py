@@ -130,7 +130,7 @@ def list_unfinished_reads(
 
 
 def list_tables_being_scanned(record: CaptureRecord) -> set[str]:
-    """Return the tables whose backfills cannot end, since the connector ends all of a table's together."""
+    """Return the tables for which the connector must go on serving a backfill."""
     return {
         item.table.name for item in record.backfills if not (item.is_stored or _precedes_gap(item, record))
     }
@@ -142,17 +142,17 @@ def _precedes_gap(backfill: Backfill, record: CaptureRecord) -> bool:
     return backfill.is_resumable and gap is not None and backfill.start.position.log_offset < gap.offset
 
 
-def list_tables_being_copied(record: CaptureRecord, views: ViewSnapshot, shard_id: ShardId) -> set[str]:
-    """Return the tables whose backfill cannot end, since a donor's rows will come from a later position."""
-    return {
-        mirror.table.name
+def list_uncopied_backfills(record: CaptureRecord, views: ViewSnapshot, shard_id: ShardId) -> list[Backfill]:
+    """Return the backfills that cannot end, since a donor's rows will come from a later position."""
+    return [
+        backfill
         for definition in views.catalog.definitions
         for mirror in definition.get_captured_mirrors(shard_id)
         if mirror.name in views.list_uncopied_mirrors(definition)
         and (backfill := record.find_backfill(definition.build, mirror.table.name))
         and backfill.exact_from is None
         and not _precedes_gap(backfill, record)
-    }
+    ]
 
 
 def assign_next_writer(record: CaptureRecord) -> CaptureRecord:

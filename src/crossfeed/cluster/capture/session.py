@@ -30,8 +30,8 @@ from crossfeed.cluster.capture.retention import (
     abandon_log,
     add_backfills,
     assign_next_writer,
-    list_tables_being_copied,
     list_tables_being_scanned,
+    list_uncopied_backfills,
     list_unfinished_reads,
     register_table_events,
     release_consumed,
@@ -278,18 +278,21 @@ class CaptureSession:
         self._waits.set_wait(
             "chunk", "the log to reach the position of a scanned chunk" if is_blocked else None
         )
-        scanning = list_tables_being_scanned(replace(record, backfills=tuple(backfills)))
-        scanning |= list_tables_being_copied(record, views, self._shard_id)
+        record = replace(record, backfills=tuple(backfills))
+        uncopied = list_uncopied_backfills(record, views, self._shard_id)
+        scanning = list_tables_being_scanned(record) | {item.table.name for item in uncopied}
         for table in self.tables:
-            is_waiting = [item.table.name == table.name and item.exact_from is None for item in backfills]
-            may_end = any(is_waiting) and table.name not in scanning
-            has_ended = may_end and self.source_session.try_end_backfill(table)
+            ending = [item for item in backfills if item.table.name == table.name and item.exact_from is None]
+            if table.name in scanning:
+                ending = [item for item in ending if item.is_stored and item not in uncopied]
+                has_ended = bool(ending) and self.source_session.is_table_exact(table)
+            else:
+                has_ended = bool(ending) and self.source_session.try_end_backfill(table)
             subject = "the log to cover the rows that changed during a scan"
-            self._waits.set_wait(f"backfill of {table.name}", subject if may_end and not has_ended else None)
+            self._waits.set_wait(f"backfill of {table.name}", subject if ending and not has_ended else None)
             if has_ended:
                 backfills = [
-                    replace(item, exact_from=offset) if waits else item
-                    for item, waits in zip(backfills, is_waiting, strict=True)
+                    replace(item, exact_from=offset) if item in ending else item for item in backfills
                 ]
         return replace(record, backfills=tuple(backfills))
 

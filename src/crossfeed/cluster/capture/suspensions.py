@@ -57,7 +57,7 @@ class Suspensions:
         return [request for request in requests if self._is_runnable(request)]
 
     def list_errors(self, record: CaptureRecord) -> dict[int, str]:
-        """Return the message for each build that waits. No backfill of a table ends before all are stored."""
+        """Return the message for each build that waits. A suspended backfill can delay its table's others."""
         errors: dict[int, str] = {}
         for request, suspension in self._by_request.items():
             own = next(filter(request.is_served_by, record.backfills), None)

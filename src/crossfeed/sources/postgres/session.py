@@ -226,6 +226,10 @@ class PostgresSession(SourceSession):
         self._spools.pop(table.name, None)
         return True
 
+    def is_table_exact(self, table: TableSchema) -> bool:
+        moved_rows = self._moved_rows.get(table.name)
+        return table.name not in self._table_errors and not (moved_rows and moved_rows.list_keys())
+
     def close(self) -> None:
         self._pool.close()
         self._resources.close()
