@@ -7,6 +7,7 @@ import signal
 import socket
 import threading
 from collections.abc import Awaitable, Callable
+from contextlib import ExitStack, suppress
 from enum import StrEnum
 from typing import TYPE_CHECKING, Annotated, NoReturn
 
@@ -62,16 +63,23 @@ def run_pipeline(
 
     def prepare_storage() -> None:
         nonlocal changes
-        changes = _prepare_storage(watcher, address)
+        changes = _prepare_storage(watcher, address, shutdown)
 
     def list_nodes(config: "Config") -> list[list[str]]:
         has_exports = changes.has_exports if changes else bool(config.exports)
         return list_node_arguments(config_path, config, workers, address, query_nodes, has_exports)
 
-    raise typer.Exit(supervise(lambda: watcher.file_config, list_nodes, prepare_storage))
+    with ExitStack() as shutdown:
+        exit_code = supervise(lambda: watcher.file_config, list_nodes, prepare_storage)
+    raise typer.Exit(exit_code)
 
 
-def _prepare_storage(watcher: "ConfigWatcher", address: Address) -> "SupervisorConfig":
+def _checkpoint_metadata(storage: "PipelineStorage") -> None:
+    with suppress(TransientError):  # On a full disk, the commits stay durable in the log.
+        storage.metadata.checkpoint_log()
+
+
+def _prepare_storage(watcher: "ConfigWatcher", address: Address, shutdown: ExitStack) -> "SupervisorConfig":
     """Check that this is the only `run` and that its ports are free, then plan and store the views."""
     with speed_up_imports():
         from crossfeed.cluster.apply import SupervisorConfig
@@ -98,6 +106,7 @@ def _prepare_storage(watcher: "ConfigWatcher", address: Address) -> "SupervisorC
     except TransientError as error:  # Each capture repeats the check before it writes.
         _logger.warning("%s", error)
     changes = SupervisorConfig(watcher, storage)
+    shutdown.callback(_checkpoint_metadata, storage)
     _logger.info("connect with: psql -h %s -p %d -U crossfeed crossfeed", *address)
     return changes
 

@@ -88,6 +88,9 @@ class MetadataStore(ABC):
     def delete(self, key: str) -> None:
         self.commit_transaction({}, {key: None})
 
+    def checkpoint_log(self) -> None:  # noqa: B027
+        """Empty the store's local write-ahead log, if it has one. For use after all nodes have stopped."""
+
 
 def _compute_checksum(key: str, value: bytes) -> int:
     return zlib.crc32(value, zlib.crc32(key.encode()))
@@ -124,6 +127,11 @@ class SqliteMetadataStore(MetadataStore):
                 yield self._connection
         except sqlite3.Error as error:
             raise TransientError(f"cannot use the metadata file {self._path}: {error}") from error
+
+    def checkpoint_log(self) -> None:
+        """SQLite takes a damaged frame for the log's end, and would silently drop the later commits."""
+        with self._use_connection() as connection:
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
 
     def _build_corruption_error(self, subject: str) -> TransientError:
         return TransientError(
