@@ -5,9 +5,12 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import pytest
+
 from crossfeed.config.export import ExportConfig
 from crossfeed.export.endpoints import EndpointProber
 from crossfeed.export.exporter import TableExporter
+from crossfeed.model.errors import ConfigError
 from crossfeed.storage.s3 import S3ObjectStore
 from tests.export.views import RandomView
 from tests.waiting import wait_until
@@ -50,3 +53,13 @@ def test_location_without_an_exported_version_is_not_probed(storage, minio, monk
     monkeypatch.setattr(S3ObjectStore, "unblock_endpoints", probe := Mock())
     EndpointProber(storage.metadata).unblock_endpoints(SimpleNamespace(exports={"view": export}))
     probe.assert_not_called()
+
+
+@pytest.mark.parametrize(
+    "template", ["{}", "http://{} ", "http://{}x", "http://[{}", "http://{}/a b", "http://{0},http://{0}"]
+)
+def test_malformed_endpoint_is_an_error_of_its_export(storage, minio, template):
+    options = minio.options | {"endpoint": template.format(minio.endpoint.removeprefix("http://"))}
+    exporter = TableExporter(storage, "view", ExportConfig(url=f"{minio.url}/malformed", options=options), 1)
+    with pytest.raises(ConfigError, match="endpoint"):
+        exporter.export_latest_version()

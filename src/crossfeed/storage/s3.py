@@ -93,7 +93,20 @@ def _is_amazon_endpoint(endpoint: str | None) -> bool:
     )
 
 
+def _is_http_url(text: str) -> bool:
+    try:
+        parts = urlsplit(text)
+        _ = parts.port  # Raises unless it is absent or a port number.
+    except ValueError:
+        return False
+    return parts.scheme in ("http", "https") and bool(parts.hostname) and not re.search(r"\s", text)
+
+
 def _create_client(url: str, options: Mapping[str, Any], endpoint: str | None) -> S3Store:
+    if endpoint and not _is_http_url(str(endpoint)):  # obstore would panic at the first request.
+        raise ConfigError(
+            f"an endpoint of {url} is not an HTTP URL", "Write it as http://HOST:PORT or https://HOST:PORT."
+        )
     settings = {**options, "endpoint": endpoint} if endpoint else dict(options)
     client_options = {
         "allow_http": settings.pop("allow_http", (endpoint or "").startswith("http://")),
