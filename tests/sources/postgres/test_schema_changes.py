@@ -144,6 +144,8 @@ REFUSALS = {
 
 @pytest.mark.parametrize(("statement", "cause"), HARMFUL_CHANGES)
 def test_change_without_row_events_stops_before_the_next_checkpoint(database, replica, statement, cause):
+    if "SET EXPRESSION" in statement:
+        database.require_version(18)  # Earlier versions publish no generated column.
     lsn_before_change = replica.session.fetch_head()
     database.execute(statement.format(name=database.object_name))
     with pytest.raises(DataError, match=cause):
