@@ -9,3 +9,7 @@ through capture would not work for a new source, whose capture starts after its 
 
 Cost: planning many views of a capped source takes longer. Test: `test_catalogs_of_a_process_share_the_query_budget`.
 The separate budgets have `test_capture_and_the_coordinator_share_the_query_budget`, which is expected to fail.
+
+**Failed attempt: a fixed split.** Capture got four fifths of the cap, and planning and estimates shared the rest. That test then passed. But with a cap of 20, planning five PostgreSQL
+views took 25 s instead of 7, in both of two runs, and capture lost a fifth of its rate for good. Nor would the cap hold: `apply`, `check` and the supervisor plan in
+processes of their own, beside the coordinator's estimates. It was not kept.

@@ -66,6 +66,19 @@ def test_empty_metadata_file_beside_objects_is_refused(tmp_path, open_pipeline):
         open_pipeline(load_storage_config(tmp_path, "data"))
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the metadata file is on the same volume by default"
+)
+def test_empty_mount_point_is_not_taken_for_a_new_pipeline(tmp_path):
+    config = load_storage_config(tmp_path, "data")
+    check_marker(storage := open_storage(config))
+    register_segment(storage)
+    (tmp_path / "data").rename(tmp_path / "unmounted")
+    (tmp_path / "data").mkdir()
+    with pytest.raises((ConfigError, StorageMismatchError)):
+        check_marker(open_storage(config))
+
+
 def test_deleted_directory_is_created_again_only_beside_the_marker(tmp_path):
     check_marker(storage := open_storage(load_storage_config(tmp_path, "volume", "state")))
     root = tmp_path / "volume" / storage.pipeline_id

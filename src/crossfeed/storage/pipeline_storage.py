@@ -128,8 +128,9 @@ def _check_metadata_file(config: Config) -> None:
             raise ConfigError(
                 f"{path} {problem}, but {config.storage.url} has the objects of pipeline {pipeline_id}",
                 f"Restore storage.local_directory, or move that pipeline's {METADATA_FILE_NAME}* there. If "
-                "that file is lost, run `crossfeed drop`, and delete any of those objects that it leaves. A "
-                "second pipeline needs another storage.url.",
+                "that file is lost, run `crossfeed drop`, and delete any of those objects that it leaves, "
+                f"and any slot and publication named crossfeed_{pipeline_id}_*. A second pipeline needs "
+                "another storage.url.",
             )
 
 
