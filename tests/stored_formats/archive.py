@@ -51,7 +51,8 @@ def append_rows(directory, table_name, start, stop, partition_by=None):
 
 def extract_archive(name, directory):
     with tarfile.open(ARCHIVE_DIRECTORY / f"{name}.tar.xz") as archive:
-        archive.extractall(directory, filter="data")
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # From Python 3.11.4 on.
+        archive.extractall(directory)
 
 
 def read_tables(directory, **versions):
