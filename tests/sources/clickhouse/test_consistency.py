@@ -94,6 +94,24 @@ def test_tables_whose_writes_never_pause_hold_no_view(database, monkeypatch):
         assert not replica.session.read_log(1).table_errors
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal rows in two reads count as unchanged")
+def test_poll_has_states_that_coexisted_although_a_table_changes_back(database, monkeypatch):
+    """`rates` has the key 1 only while `zones` has it."""
+
+    def read_between_writes(diff):
+        names = ["zones", "rates"] if diff._table.name == "rates" else []
+        database.execute(*(f"INSERT INTO {name} (id) VALUES (1)" for name in names))
+        yield from read_changes(diff)
+        database.execute(*(f"ALTER TABLE {name} DELETE WHERE id = 1" for name in reversed(names)))
+
+    read_changes = TableDiff.read_changes
+    create_tables(database, MERGE_TREE)
+    with database.follow(["rates", "zones"]) as replica:
+        monkeypatch.setattr(TableDiff, "read_changes", read_between_writes)
+        replica.catch_up()
+        assert replica.rows["rates"].keys() <= replica.rows["zones"].keys()
+
+
 def test_write_between_the_scans_of_a_memory_table_is_an_error_of_only_that_table(database, monkeypatch):
     build_row_query = TableQueries._build_row_query
     create_tables(database, "Memory")
