@@ -142,3 +142,17 @@ def test_key_index_of_a_loading_view_is_no_growth_of_a_query(tmp_path):
             key_index.clear_rows(row_count)  # Its pages are never touched, so they take no memory.
             limit.check_queries([query], 2**28 + key_index.byte_count)
     query.raise_if_canceled()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a view's rows have no key to sort by first")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT (SELECT unnest(stops) FROM routes WHERE id = r.id LIMIT 1) = 3 * id FROM routes r",
+        "SELECT stop = stops[row_number() OVER (PARTITION BY id)] FROM routes, unnest(stops) stop",
+    ],
+)
+def test_rows_of_a_call_on_an_unsorted_view_keep_their_order(tmp_path, sql):
+    with Gateway(tmp_path, threads=1) as gateway, gateway.connect() as connection:
+        load_view(gateway.database, "routes", "SELECT i AS id, [3 * i, i, -1] AS stops FROM range(200) t(i)")
+        assert set(connection.execute(sql)) == {(True,)}

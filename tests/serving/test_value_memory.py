@@ -101,6 +101,7 @@ def test_checked_calls_have_the_rows_of_duckdb(small_gateway):
         "SELECT tier FROM (SELECT repeat(COLUMNS('tier'), 2) FROM freight)",
         "SELECT t FROM (SELECT repeat(tier, 2) FROM freight) t",
         "SELECT t FROM unnest(range(3)) t",
+        "SELECT value FROM (UNPIVOT freight ON replace(tier, 'o', 'oo'), printf('%20000d', order_id))",
         "SELECT n FROM freight, range(len(range(order_id % 3))) t(n)",
         "SELECT count(*) FROM freight a JOIN freight b ON repeat(a.tier, 2) = repeat(b.tier, 2)",
         "SELECT string_agg(tier, repeat('-', 2) ORDER BY order_id) FROM freight",

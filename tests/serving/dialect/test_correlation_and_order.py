@@ -70,6 +70,43 @@ def test_input_order_reaches_aggregates_and_limits(check_queries, sql):
     check_queries(sql)
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT scan_id, (SELECT unnest(stops)::text || 'x' LIMIT 1) FROM {ROUTES}",
+        f"SELECT * FROM {ROUTES}, LATERAL (SELECT unnest(stops), generate_series(1, 4), 1 OFFSET 2) s",
+        f"SELECT scan_id, (SELECT x FROM (VALUES (scan_id), (-scan_id), (7)) v(x) LIMIT 1) FROM {ROUTES}",
+        f"SELECT scan_id, unnest(stops) FROM {ROUTES} ORDER BY scan_id",
+        "SELECT id, generate_series(1, 10) FROM terms ORDER BY id DESC LIMIT 15",
+        "SELECT generate_series(1, 10) FROM terms ORDER BY id % 2",
+        "SELECT id, (SELECT generate_series(id, id + 9) + 1 LIMIT 1) FROM terms",
+        "SELECT id, (SELECT array_agg(x) FROM (VALUES (id), (-id), (7)) v(x)) FROM terms",
+        "SELECT id % 3, unnest(array_agg(id ORDER BY id DESC)) FROM terms GROUP BY 1 ORDER BY 1",
+        f"SELECT string_agg(x::text, ',') FROM (SELECT unnest(stops) x FROM {ROUTES} ORDER BY scan_id) s",
+    ],
+)
+def test_rows_of_a_select_list_call_or_of_values_keep_their_order(check_queries, sql):
+    check_queries(sql)
+
+
+def test_ordinality_splits_no_ties_of_a_limit(check_queries):
+    rows = "SELECT generate_series(1, 3) FROM terms ORDER BY id % 2 FETCH FIRST 1 ROW WITH TIES"
+    check_queries(f"SELECT count(*) FROM ({rows}) t")
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "string_agg(DISTINCT initcap(tier), ', ')",
+        "string_agg(DISTINCT initcap(tier), ', ') FILTER (WHERE tier IS NULL)",
+        "array_agg(DISTINCT initcap(tier) ORDER BY initcap(tier) DESC)",
+        "array_agg(DISTINCT right(order_id::text, 2)::int)",
+    ],
+)
+def test_distinct_aggregate_sorts_an_argument_that_can_fail(reference, any_gateway, call):
+    check_equal_answers(reference, any_gateway, [f"SELECT {call} FROM freight"])
+
+
 LATEST_FIRST = "(SELECT * FROM scans ORDER BY shipment_id, scan_id DESC) s"
 
 

@@ -33,8 +33,10 @@ def guard_paths(sql: str, names_outputs: bool) -> str:
         for output in _list_unnamed_outputs(nodes, None if names_outputs else root):
             output["alias"] = syntax.format_expression(output)
         table_calls = {id(node["function"]) for node in nodes if node.get("type") == "TABLE_FUNCTION"}
+        # UNPIVOT would count a lambda's parameters as further columns of an entry.
+        unpivoted = {id(part) for node in nodes for part in syntax.walk_tree(node.get("star_expr") or {})}
         for node in reversed(nodes):
-            if id(node) not in table_calls:
+            if id(node) not in table_calls and id(node) not in unpivoted:
                 guard_size(node)
         for path in filter(None, map(find_computed_path, reversed(nodes))):
             guard = syntax.parse_expression(_GUARD)

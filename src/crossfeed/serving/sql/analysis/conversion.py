@@ -8,7 +8,7 @@ from typing import NamedTuple
 from crossfeed.serving.errors import limit_nesting
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.catalog import Catalog
-from crossfeed.serving.sql.analysis.input_order import InputOrder
+from crossfeed.serving.sql.analysis.input_order import InputOrder, order_set_calls
 from crossfeed.serving.sql.analysis.node_text import RawNode, decode_name, parse_node_text
 from crossfeed.serving.sql.analysis.scalars import ScalarConverter
 from crossfeed.serving.sql.analysis.tree import ALIAS_PREFIX, Scalar
@@ -133,6 +133,7 @@ class _QueryConverter(ScalarConverter):
         )
         self._input_order.order_aggregates(select, scope.aggregates)
         self._input_order.order_windows(select)
+        order_set_calls(select)
         if query["hasDistinctOn"] == "true":
             self._input_order.order_duplicates(select)
         if select.limit or select.offset:

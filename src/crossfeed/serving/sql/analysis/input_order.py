@@ -40,6 +40,7 @@ class InputOrder:
         for aggregate in aggregates:
             is_unordered = not (aggregate.order or aggregate.is_distinct or aggregate.is_ordered_set)
             if is_unordered and aggregate.call.function.name.startswith(_CONCATENATING_PREFIXES):
+                _order_generated_source(select)
                 aggregate.order = self._find_source_order(select)
 
     def order_duplicates(self, select: tree.Select) -> None:
@@ -68,7 +69,8 @@ class InputOrder:
 
     def order_rows(self, query: tree.Query) -> None:
         if isinstance(query, tree.Select):
-            query.order = self._find_row_order(query)
+            _order_generated_source(query)
+            query.order = self._find_row_order(query) or _number_generated_rows(query)
 
     def _find_row_order(self, select: tree.Select) -> tuple[tree.SortKey, ...]:
         is_sorted_by_window = select.window_keys and select not in self._presorted_selects
@@ -80,11 +82,10 @@ class InputOrder:
         if select.order or select.group_alias:
             keys = () if select.set_call_count else self._find_input_order(select)
             return keys if _is_presorted(keys, select.order) else select.order
-        match select.sources, select.outputs:
-            case [], [tree.FunctionCall() as call] if select.set_call_count == 1 and _returns_scalars(call):
-                alias = next(self._aliases)
-                select.sources = [tree.FunctionSource(alias, [(call, ())], False)]
-                select.outputs, select.set_call_count = (tree.ColumnReference(call.type, alias, 0),), 0
+        if _is_single_call(select):
+            alias, [call] = next(self._aliases), select.outputs
+            select.sources = [tree.FunctionSource(alias, [(call, ())], False)]
+            select.outputs, select.set_call_count = (tree.ColumnReference(call.type, alias, 0),), 0
         # A sort would not keep the order in which a call returns the rows for one input row.
         if len(select.sources) != 1 or isinstance(select.sources[0], tree.Join) or select.set_call_count:
             return ()
@@ -157,6 +158,58 @@ class InputOrder:
             yield key._replace(
                 value=tree.ColumnReference(key.value.type, alias, query.outputs.index(key.value))
             )
+
+
+def order_set_calls(select: tree.Select) -> None:
+    """PostgreSQL evaluates the set-returning calls of a select list after ORDER BY, unless one is a key."""
+    calls = _list_set_calls(select.outputs) if select.set_call_count and not select.distinct_keys else ()
+    if calls and select.order and not _list_set_calls(key.value for key in select.order):
+        select.tie_key_count = len(select.order)
+        select.order += (
+            _build_number_key(tree.OperationKind.ROW_NUMBER, ()),
+            _build_number_key(tree.OperationKind.ORDINALITY, calls),
+        )
+
+
+def _list_set_calls(nodes: Iterable[tree.Scalar]) -> tuple[tree.Scalar, ...]:
+    calls: list[tree.Scalar] = []
+    for node in nodes:
+        if isinstance(node, tree.FunctionCall) and node.function.returns_set:
+            calls.append(node)
+        elif isinstance(node, tree.Application):
+            calls += _list_set_calls(node.arguments)
+    return tuple(calls)
+
+
+def _build_number_key(kind: tree.OperationKind, arguments: tuple[tree.Scalar, ...]) -> tree.SortKey:
+    return tree.SortKey(tree.Operation(INT8, arguments, kind), False, False)
+
+
+def _order_generated_source(select: tree.Select) -> None:
+    """Sort an only source by `_number_generated_rows`. In a join, that key would interleave the rows."""
+    match select.sources:
+        case [tree.QuerySource(_, tree.Select(order=()) as query)] if not _is_single_call(query):
+            query.order = _number_generated_rows(query)
+
+
+def _number_generated_rows(select: tree.Select) -> tuple[tree.SortKey, ...]:
+    """Return a key for the rows of a VALUES list, or of set-returning calls without FROM."""
+    match select.sources:
+        case [tree.ValuesSource(alias, rows)]:
+            numbered_rows = [(*row, tree.Constant(INT8, str(index))) for index, row in enumerate(rows)]
+            select.sources = [tree.ValuesSource(alias, numbered_rows)]
+            return (tree.SortKey(tree.ColumnReference(INT8, alias, len(rows[0])), False, False),)
+        case [] if not select.distinct_keys and (calls := _list_set_calls(select.outputs)):
+            return (_build_number_key(tree.OperationKind.ORDINALITY, calls),)
+    return ()
+
+
+def _is_single_call(select: tree.Select) -> bool:
+    """Return whether `select` is one set-returning call, which can move to FROM."""
+    match select.sources, select.outputs:
+        case [], [tree.FunctionCall() as call]:
+            return select.set_call_count == 1 and _returns_scalars(call)
+    return False
 
 
 def _joins_function_with_view(select: tree.Select) -> bool:

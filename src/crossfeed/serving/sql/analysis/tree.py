@@ -82,6 +82,8 @@ class OperationKind(Enum):
     SLICE = auto()
     RELABEL = auto()  # A cast that keeps the bytes.
     TEXT_CAST = auto()  # A cast through the output and input functions.
+    ROW_NUMBER = auto()  # Of the input row of a select list, in any order.
+    ORDINALITY = auto()  # Among the rows that the arguments, set-returning calls, return for one input row.
 
 
 @dataclass(eq=False, slots=True)

@@ -26,7 +26,7 @@ from crossfeed.serving.sql.values.text_format import (
     parse_record_field,
     split_array_text,
 )
-from crossfeed.serving.wire.pg_types import BOOL, PgType
+from crossfeed.serving.wire.pg_types import BOOL, INT8, PgType
 
 _KEY_BUILDERS = {
     **dict.fromkeys(["=", "<>"], build_equality_key),
@@ -160,3 +160,8 @@ def build_row(
 
 def select_field(row: Expression, index: int, pg_type: PgType) -> Expression:
     return row.fields[index][1] if row.fields else parse_record_field(row.sql, index, pg_type)
+
+
+def build_ordinality(lengths: Sequence[str]) -> Expression:
+    """Number the rows of the set-returning calls of one select list, whose row counts are `lengths`."""
+    return Expression(f"unnest(generate_series(1, greatest({', '.join(lengths)})))", INT8)

@@ -340,8 +340,7 @@ class QueryEmitter(ScalarEmitter):
             ]
             values += fields or [value]
         if source.has_ordinality:
-            numbers = f"unnest(generate_series(1, greatest({', '.join(lengths)})))"
-            values.append(table.add_value(Expression(numbers, INT8)))
+            values.append(table.add_value(operations.build_ordinality(lengths)))
         self._sources[source.alias] = values
         return table.format_table()
 

@@ -253,6 +253,10 @@ class ScalarEmitter(ABC):
                 return operations.build_array(arguments, node.type)
             case OperationKind.ELEMENT | OperationKind.SLICE:
                 return operations.build_subscript(arguments[0], arguments[1:], node.type)
+            case OperationKind.ROW_NUMBER:
+                return Expression("row_number() OVER ()", node.type)
+            case OperationKind.ORDINALITY:
+                return operations.build_ordinality([f"len({value.origin})" for value in arguments])
         return self._emit_cast(arguments[0], node.type, is_through_text=node.kind is OperationKind.TEXT_CAST)
 
     def _emit_cast(self, value: Expression, target: PgType, is_through_text: bool) -> Expression:

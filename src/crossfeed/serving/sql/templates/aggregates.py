@@ -281,29 +281,34 @@ def _translate_any_value(call: Call, value: Expression) -> str:
     return select_value(convert_to_text_numeric(value).sql)
 
 
-def _get_ordered_clauses(call: Call, value: Expression) -> AggregateClauses:
-    """PostgreSQL implements DISTINCT by sorting, so its result is sorted even without ORDER BY."""
-    clauses = get_clauses(call)
-    if clauses.is_distinct and all(item.value.is_constant for item in clauses.order):
-        return replace(clauses, order=(SortItem(value, is_descending=False, has_nulls_first=False),))
-    return clauses
+def _build_ordered_list(clauses: AggregateClauses, value: Expression) -> str:
+    """PostgreSQL implements DISTINCT by sorting, so its result is sorted even without ORDER BY.
+
+    DuckDB refuses DISTINCT with ORDER BY for an argument that it deems volatile, as it does `error`.
+    """
+    if not clauses.is_distinct:
+        return clauses.build_call("list", value.sql, is_ordered=True)
+    key = next((item for item in clauses.order if not item.value.is_constant), SortItem(value, False, False))
+    direction, null_order = key.direction_sql.split(maxsplit=1)
+    return f"list_sort({clauses.build_call('list', value.sql)}, '{direction}', '{null_order}')"
 
 
 @TEMPLATES.register("string_agg(text,text)", constants=[1])
 def _translate_string_aggregate(call: Call, value: Expression, separator: Expression) -> str:
-    return _get_ordered_clauses(call, value).build_call(
-        "string_agg", value.sql, separator.sql, is_ordered=True
-    )
+    clauses = get_clauses(call)
+    if clauses.is_distinct:
+        return f"list_aggregate({_build_ordered_list(clauses, value)}, 'string_agg', {separator.sql})"
+    return clauses.build_call("string_agg", value.sql, separator.sql, is_ordered=True)
 
 
 @TEMPLATES.register("array_agg(anynonarray)")
 def _translate_array_aggregate(call: Call, value: Expression) -> str | None:
-    clauses = _get_ordered_clauses(call, value)
+    clauses = get_clauses(call)
     if not clauses.is_distinct:
         value = convert_to_text_numeric(value)
     elif value.scale_sql or build_equality_key(value) != value.sql or build_sort_key(value) != value.sql:
         return None
-    sql = clauses.build_call("list", value.sql, is_ordered=True)
+    sql = _build_ordered_list(clauses, value)
     if value.precision:
         return f"list_transform({sql}, lambda element: {format_text(value.replace_sql('element'))})"
     return sql
