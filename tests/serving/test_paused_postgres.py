@@ -1,5 +1,6 @@
 """A paused process of a private PostgreSQL does not block the statement that needs it."""
 
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -132,3 +133,21 @@ def test_server_that_pauses_during_its_start_is_resumed(server, executor, pause_
 
     monkeypatch.setattr("crossfeed.serving.sql.postgres.server.spawn_program", spawn_paused_program)
     assert executor.submit(server.ensure_running).result(timeout=60) == 1
+
+
+def test_server_that_is_paused_during_its_stop_is_resumed(server, executor, pause_process, monkeypatch):
+    server.ensure_running()
+    process = server._process
+    send_signal = process.send_signal
+
+    def drop_first_resumption(number):
+        """This has the effect of a second pause directly after it."""
+        if number == signal.SIGCONT:
+            monkeypatch.undo()
+        else:
+            send_signal(number)
+
+    pause_process(process.pid)
+    monkeypatch.setattr(process, "send_signal", drop_first_resumption)
+    executor.submit(server.stop).result(timeout=30)
+    assert process.returncode is not None

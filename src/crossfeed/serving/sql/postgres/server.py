@@ -162,8 +162,9 @@ class PostgresServer:
             if process := self._process:
                 self._process = None
                 process.send_signal(signal.SIGQUIT)
-                process.send_signal(signal.SIGCONT)
-                process.wait()
+                while process.poll() is None:
+                    _resume_process_tree(process)
+                    time.sleep(_POLL_INTERVAL_SECONDS)
                 os.close(self._directory_descriptor)
                 remove_data_directories(self.directory)
 
