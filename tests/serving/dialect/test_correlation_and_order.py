@@ -250,3 +250,16 @@ def test_invalid_constant_date_fails_only_in_a_taken_branch(
     check_queries(sql.format("<"))
     with unsharded_gateway.connect() as connection, pytest.raises(psycopg.errors.InvalidDatetimeFormat):
         connection.execute(sql.format(">"))
+
+
+@pytest.mark.parametrize(
+    ("output", "test"),
+    [
+        ("i4", "= ANY (ARRAY(SELECT i4 FROM typed WHERE id < o.id))"),
+        ("n2 / 3", "> ALL (ARRAY[n2] || ARRAY[0.5])"),
+        ("t", "LIKE ANY (string_to_array('%a%,' || id, ','))"),
+    ],
+)
+def test_subquery_is_compared_with_a_computed_array(reference, any_gateway, output, test):
+    sql = f"SELECT id, (SELECT {output} FROM typed WHERE id = o.id) {test} FROM typed o"
+    check_equal_answers(reference, any_gateway, [sql])

@@ -218,6 +218,11 @@ class ScalarEmitter(ABC):
                 return operations.build_predicate(arguments[0], node.keywords)
             case tree.OperatorTest(kind="DISTINCT"):
                 return self._emit_distinct_test(node.operator, *arguments)
+            case tree.OperatorTest() if (
+                short_circuits.has_subquery(node.arguments[0])
+                and operations.find_elements(arguments[1]) is None
+            ):
+                return self._emit_bound_array_test(node, convert_to_text_numeric(arguments[0]), arguments[1])
             case tree.OperatorTest():
                 return self._emit_array_test(node.operator, node.kind == "ANY", *arguments)
             case tree.Binding(is_per_element=False):
@@ -330,6 +335,18 @@ class ScalarEmitter(ABC):
         is_equal = self._emit_operator(equality, left, right)
         return Expression(
             f"coalesce(NOT {is_equal.sql}, ({left.sql} IS NULL) <> ({right.sql} IS NULL))", BOOL
+        )
+
+    def _emit_bound_array_test(
+        self, node: tree.OperatorTest, left: Expression, array: Expression
+    ) -> Expression:
+        """Pass both operands as variables, since the lambda that tests an element cannot have a subquery."""
+        left_name, array_name = next(self._names), next(self._names)
+        test = self._emit_array_test(
+            node.operator, node.kind == "ANY", left.replace_sql(left_name), array.replace_sql(array_name)
+        )
+        return test.replace_sql(
+            f"invoke(lambda {left_name}, {array_name}: {test.sql}, {left.sql}, {array.sql})"
         )
 
     def _emit_array_test(

@@ -80,6 +80,10 @@ def build_guarded_connective(node: tree.Operation, arguments: Sequence[Expressio
     return build_case(guards, [*[decided] * len(guards), result]) if guards else result
 
 
+def has_subquery(node: tree.Scalar) -> bool:
+    return any(isinstance(item, tree.Subquery) for item in _walk_nodes(node))
+
+
 def _walk_nodes(node: tree.Scalar) -> Iterator[tree.Scalar]:
     yield node
     if isinstance(node, tree.Binding):
