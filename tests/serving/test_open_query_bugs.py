@@ -75,11 +75,21 @@ def test_late_growth_of_one_query_spares_a_later_query(tmp_path):
     constant.raise_if_canceled()
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.DataError, reason="the bound is computed in the key's type")
-def test_range_bound_may_exceed_the_type_of_its_key(connection):
-    frame = "ORDER BY n RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING"
-    sql = f"SELECT count(*) OVER ({frame}) FROM (SELECT 2147483647 AS n FROM freight LIMIT 1) t"
-    assert connection.execute(sql).fetchall() == [(1,)]
+@pytest.mark.xfail(strict=True, raises=psycopg.ProgrammingError, reason="DuckDB reads it as a fraction")
+def test_mode_accepts_an_extremum_of_constants(connection):
+    sql = "SELECT mode() WITHIN GROUP (ORDER BY greatest(1, 2)) FROM freight"
+    assert connection.execute(sql).fetchall() == [(2,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal expressions read one grouping key")
+@pytest.mark.parametrize(
+    ("key", "positions", "expected_row"),
+    [("1", "1, 2", (1, None)), ("(SELECT min(order_id) FROM freight)", "1", (None, 0))],
+    ids=["repeated_key", "subquery"],
+)
+def test_copy_of_a_constant_grouping_key_is_independent(connection, key, positions, expected_row):
+    sql = f"SELECT {key}, {key} FROM freight GROUP BY ROLLUP ({positions})"
+    assert expected_row in connection.execute(sql).fetchall()
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.QueryCanceled, reason="the whole join is sorted")

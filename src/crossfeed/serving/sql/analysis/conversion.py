@@ -60,6 +60,14 @@ class _Scope:
         key_references = [clause["tleSortGroupRef"] for clause in self.query["groupClause"]]
         return tuple(map(key_references.index, references))
 
+    def is_group_target(self, node: RawNode) -> bool:
+        """Return whether `node` is itself the expression of a target entry that GROUP BY lists."""
+        return any(
+            entry["expr"] is node and entry["ressortgroupref"] == clause["tleSortGroupRef"]
+            for entry in self.query["targetList"]
+            for clause in self.query["groupClause"]
+        )
+
 
 class _QueryConverter(ScalarConverter):
     def __init__(self, query_text: str, catalog: Catalog) -> None:
@@ -237,9 +245,26 @@ class _QueryConverter(ScalarConverter):
             merged_column = self._convert_scalar(entry["joinaliasvars"][index])
             self._scopes = scopes
             return merged_column
+        is_nullable_key = entry["rtekind"] == _GROUP and scope.query["groupingSets"]
+        is_key_copy = is_nullable_key and not scope.is_group_target(node)
+        if is_key_copy and (constant := self._convert_constant_key(entry["groupexprs"][index])):
+            return constant
         return tree.ColumnReference(
             pg_type, scope.group_alias if entry["rtekind"] == _GROUP else alias, index
         )
+
+    def _convert_constant_key(self, key: RawNode) -> Scalar | None:
+        """Return `key` unless it has a column, a volatile call or a set-returning call.
+
+        PostgreSQL's parser replaces each expression that equals a key with a reference. Its planner
+        restores a constant one, which therefore is not NULL in a grouping set that omits the key.
+        """
+        if _has_column(key) or _count_set_calls(key):
+            return None
+        call_count = self._volatile_call_count
+        value = self._convert_scalar(key)
+        is_volatile, self._volatile_call_count = self._volatile_call_count > call_count, call_count
+        return None if is_volatile else value
 
     def _convert_subquery(self, node: RawNode) -> Scalar:
         kind, query = _SUBQUERY_KINDS[node["subLinkType"]], self.convert_query(node["subselect"])
@@ -315,6 +340,12 @@ class _QueryConverter(ScalarConverter):
         if self._volatile_call_count > call_count:
             self._scopes[-1].volatile_aggregates.append(aggregate)
         return aggregate
+
+
+def _has_column(part: object) -> bool:
+    if isinstance(part, dict):
+        return part.get("node") == "VAR" or _has_column([*part.values()])
+    return isinstance(part, list) and any(map(_has_column, part))
 
 
 def _count_set_calls(part: object) -> int:

@@ -1,10 +1,11 @@
-"""RANGE frames with an interval, where DuckDB's own arithmetic would select other rows.
+"""RANGE frames where DuckDB's own arithmetic would overflow or select other rows.
 
 Adding months, or days in a time zone, is not monotonic: March 29 23:00 and March 30 00:00 both map to
 February 29. PostgreSQL never moves a frame's bound backward, so that is the running extremum of the sums.
 Such a frame is emitted over microseconds, with an offset for each row.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from crossfeed.serving.sql.emitter.rows import DerivedTable, Rows
@@ -50,6 +51,12 @@ def is_calendar_offset(key_type: PgType, offset: Expression, time_zone: str) -> 
         return False
     months, days, _ = parse_interval(offset.constant)
     return bool(months or (days and key_type is TIMESTAMPTZ and not is_utc(time_zone)))
+
+
+def widen_integer_offsets(key: Expression, offsets: Sequence[Expression]) -> list[Expression]:
+    """DuckDB computes a bound in the common type of `key` and `offsets`, which must hold their sum."""
+    sql_type = "HUGEINT" if any(value.type is INT8 for value in (key, *offsets)) else "BIGINT"
+    return [offset.replace_sql(f"CAST({offset.sql} AS {sql_type})") for offset in offsets]
 
 
 def convert_to_microseconds(value: Expression) -> Expression:

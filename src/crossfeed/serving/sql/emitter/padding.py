@@ -83,6 +83,9 @@ class PaddingResolver:
             return replace(node, arguments=tuple(map(self.add_padding, node.arguments)))
         if isinstance(node, tree.Binding):
             return replace(node, body=self.add_padding(node.body))
+        if isinstance(node, tree.Aggregate) and node.call.function.name in ("lag", "lead"):
+            call = replace(node.call, arguments=tuple(map(self.add_padding, node.call.arguments)))
+            return replace(node, call=call)
         raise SqlError(
             SqlState.FEATURE_NOT_SUPPORTED,
             "reading the padding of character values of several lengths is not supported",

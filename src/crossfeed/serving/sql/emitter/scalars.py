@@ -23,7 +23,7 @@ from crossfeed.serving.sql.emitter.padding import (
     reads_padding,
 )
 from crossfeed.serving.sql.emitter.rows import DerivedTable, Grouping, TextColumns, list_stored_parts
-from crossfeed.serving.sql.templates.fallback import build_fallback_cast
+from crossfeed.serving.sql.templates.fallback import build_fallback_call, build_fallback_cast
 from crossfeed.serving.sql.templates.registry import translate_call, translate_text_cast
 from crossfeed.serving.sql.templates.zoned_calls import has_instants
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call, SortItem
@@ -273,9 +273,8 @@ class ScalarEmitter(ABC):
             try:
                 return self._folder.fold_cast(value, target)
             except SqlError as error:
-                # PostgreSQL folds no stable cast, so it fails only for a row that reaches it.
-                is_stable = is_through_text and contains_time(target)
-                if not (self._branch_depth and is_stable and error.state.startswith("22")):
+                is_stable = is_through_text and (contains_time(target) or target.name == "interval")
+                if not (is_stable and self._can_defer_error(error)):
                     raise
                 value = value.replace_sql(value.sql)
         if not is_through_text:
@@ -285,6 +284,10 @@ class ScalarEmitter(ABC):
         if target.name in _STRING_TYPES:
             return Expression(format_text(value), target)
         return translate_text_cast(value, target, self._context.time_zone, self._context.date_style)
+
+    def _can_defer_error(self, error: SqlError) -> bool:
+        """PostgreSQL folds no stable call or cast, so that fails only for a row that reaches its branch."""
+        return self._branch_depth > 0 and error.state.startswith("22")
 
     def _emit_body(self, node: tree.Binding, value: Expression) -> Expression:
         self._known_values[node.variable] = value
@@ -313,7 +316,13 @@ class ScalarEmitter(ABC):
         if function.is_strict and any(argument.is_null for argument in arguments):
             return build_constant(None, result_type)
         if function.volatility is not Volatility.VOLATILE and all(item.is_constant for item in arguments):
-            return self._folder.fold_call(call)
+            try:
+                return self._folder.fold_call(call)
+            except SqlError as error:
+                if not (function.volatility is Volatility.STABLE and self._can_defer_error(error)):
+                    raise
+                call.arguments = tuple(item.replace_sql(item.sql) for item in arguments)
+                return build_fallback_call(call)
         if operator and operations.is_decided_by_keys(operator, arguments[0].type, arguments[-1].type):
             left, right = operations.build_comparison_keys(operator, arguments)
             return Expression(f"({left} {operator} {right})", BOOL)
@@ -439,6 +448,8 @@ class ScalarEmitter(ABC):
             # DuckDB's sum would wrap around at midnight.
             key, *offsets = map(frames.convert_to_microseconds, [order[0].value, *offsets])
             order = [order[0]._replace(value=key)]
+        elif offsets and window.unit == "RANGE" and order[0].value.type.name in ("int2", "int4", "int8"):
+            offsets = frames.widen_integer_offsets(order[0].value, offsets)
         start, end = (
             f"{offsets.pop(0).sql} {bound.keywords}" if bound.offset else bound.keywords
             for bound in (window.start, window.end)
