@@ -58,10 +58,16 @@ class TableDiff:
 
     Rows with a hash in `stale_hashes` are reported again even if they have not changed. After
     `read_changes` has finished, `update` turns the old index into `index`, or is None if they are equal.
+    All rows are stale unless `index_fingerprint` equals the current `hash_fingerprint`.
     """
 
     def __init__(
-        self, client: Client, table: TableSchema, index: RowIndex | None, stale_hashes: NDArray[np.uint64]
+        self,
+        client: Client,
+        table: TableSchema,
+        index: RowIndex | None,
+        stale_hashes: NDArray[np.uint64],
+        index_fingerprint: str | None = None,
     ) -> None:
         self._client = client
         self._table = table
@@ -69,14 +75,17 @@ class TableDiff:
         self._is_new = index is None
         self.index = index or RowIndex.create_empty(table)
         self.update: IndexUpdate | None = None
-        self._old_hashes = self.index.row_hashes
-        if len(stale_hashes):
-            self._old_hashes = self._old_hashes + find_members(self._old_hashes, stale_hashes)
-        self._old_digest = int(self._old_hashes.sum(dtype=np.uint64))
-        self._bucket_count = min(SLOT_COUNT, 1 << (len(self._old_hashes) // _BUCKET_ROW_COUNT).bit_length())
         self.catalog_table = fetch_catalog_table(client, table.name)
         self.catalog_table.check_columns(table, DataError)
         self._queries = TableQueries(self.catalog_table, table)
+        self.hash_fingerprint = self._queries.hash_fingerprint
+        self._old_hashes = self.index.row_hashes
+        if index_fingerprint != self.hash_fingerprint:
+            self._old_hashes = self._old_hashes + np.uint64(1)
+        elif len(stale_hashes):
+            self._old_hashes = self._old_hashes + find_members(self._old_hashes, stale_hashes)
+        self._old_digest = int(self._old_hashes.sum(dtype=np.uint64))
+        self._bucket_count = min(SLOT_COUNT, 1 << (len(self._old_hashes) // _BUCKET_ROW_COUNT).bit_length())
         self._column_names = [c.name for c in (self._key_table if self._is_new else table).value_columns]
         self.result_names = self._queries.list_diff_names(self._column_names)
         self.digest_query = self._queries.build_digest_query()

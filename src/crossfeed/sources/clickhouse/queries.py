@@ -12,6 +12,7 @@ an upsert and one that ceases to as a delete, also if it is the predicate that h
 """
 
 import base64
+import hashlib
 from collections.abc import Iterable
 
 import numpy as np
@@ -43,6 +44,13 @@ class TableQueries:
         self._source = f"{catalog_table.row_source} AND {self.condition}"
         self._row_hash = _build_hash(map(self._build_value, self._mappings))
         self._slot = f"toUInt16({_build_hash(map(self._build_key_value, table.primary_key))} % {SLOT_COUNT})"
+        encodings = [
+            (mapping.sql_type, catalog_table.type_names[name].count("Nullable("))
+            for name, mapping in self._mappings.items()
+        ]
+        # RowBinary has no names or types, so hashes and slots are comparable only under one fingerprint.
+        hash_inputs = repr((self._row_hash, self._slot, encodings))
+        self.hash_fingerprint = hashlib.blake2b(hash_inputs.encode(), digest_size=8).hexdigest()
 
     def build_digest_query(self) -> str:
         """Select the sum of all row hashes. Sums of UInt64 wrap around."""

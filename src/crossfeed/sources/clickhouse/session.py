@@ -68,6 +68,7 @@ _ReadStep = Generator[tuple[str, Changes], None, bool]
 class _ResumeToken(msgspec.Struct, frozen=True):
     digests: dict[str, int]
     format_version: int = 1
+    hash_fingerprints: dict[str, str] = msgspec.field(default_factory=dict)
 
 
 class _ChunkDescriptor(msgspec.Struct, frozen=True):
@@ -81,12 +82,14 @@ class _Poll:
     """The state of an unfinished poll, by table name.
 
     Attributes:
+        hash_fingerprints: The `TableQueries.hash_fingerprint` of each of `indexes`, where it is known.
         aligned_names: The tables whose `indexes` are known to have coexisted.
         combinable_names: The tables that have changed, and whose engines have snapshots.
     """
 
     indexes: dict[str, RowIndex]
     stale_hashes: dict[str, NDArray[np.uint64]]
+    hash_fingerprints: dict[str, str]
     updates: dict[str, IndexUpdate] = field(default_factory=dict)
     errors: dict[str, str] = field(default_factory=dict)
     aligned_names: set[str] = field(default_factory=set)
@@ -102,12 +105,13 @@ class ClickHouseSession(PollingSession):
         self._table_errors: dict[str, str] = {}
         self._checkpoint = request.checkpoint or Checkpoint(Position(request.first_generation, 0))
         self._generation, self._started_poll_number = self._checkpoint.position.log_offset
-        stored_indexes = _restore_indexes(context.label, request)
+        stored_indexes, fingerprints = _restore_indexes(context.label, request)
         self._indexes = {
             table.name: index
             for table in request.tables
             if table.name in stored_indexes and (index := stored_indexes[table.name].conform_to(table))
         }
+        self._hash_fingerprints = {name: item for name, item in fingerprints.items() if name in self._indexes}
         is_state_current = stored_indexes.keys() == self._indexes.keys() == {t.name for t in request.tables}
         is_state_current &= all(
             index.entries.schema == stored_indexes[name].entries.schema
@@ -128,7 +132,7 @@ class ClickHouseSession(PollingSession):
         with self._lock:
             self._started_poll_number += 1
             stale_hashes, self._stale_hashes = self._stale_hashes, {}
-        poll = _Poll(dict(self._indexes), stale_hashes)
+        poll = _Poll(dict(self._indexes), stale_hashes, dict(self._hash_fingerprints))
         changes = yield from group_changes(self._read_changes(poll))
         indexes, errors = poll.indexes, poll.errors | _build_join_errors(self._client.label, poll)
         if indexes.keys() != self._indexes.keys():
@@ -136,9 +140,11 @@ class ClickHouseSession(PollingSession):
         digests = {name: index.digest for name, index in indexes.items()}
         text = f"{self._started_poll_number}:{sum(digests.values()) % 2**64:016x}"
         position = Position(self._generation, self._started_poll_number, text)
+        self._hash_fingerprints = poll.hash_fingerprints
+        token = _ResumeToken(digests, hash_fingerprints=poll.hash_fingerprints)
         with self._lock:
             self._indexes = indexes
-            self._checkpoint = Checkpoint(position, msgspec.msgpack.encode(_ResumeToken(digests)))
+            self._checkpoint = Checkpoint(position, msgspec.msgpack.encode(token))
         self._next_poll_time = time.monotonic() + self._poll_interval
         self._table_errors = errors
         yield LogBatch(changes, self._checkpoint, self._build_state_update(poll.updates), table_errors=errors)
@@ -234,7 +240,8 @@ class ClickHouseSession(PollingSession):
 
     def _create_diff(self, table: TableSchema, poll: _Poll) -> TableDiff:
         stale = poll.stale_hashes.get(table.name, np.empty(0, np.uint64))
-        return TableDiff(self._client, table, poll.indexes.get(table.name), stale)
+        fingerprint = poll.hash_fingerprints.get(table.name)
+        return TableDiff(self._client, table, poll.indexes.get(table.name), stale, fingerprint)
 
     def _build_state_update(self, updates: dict[str, IndexUpdate]) -> StateUpdate | None:
         if self._state_sizes:
@@ -269,6 +276,7 @@ def _apply_diff(name: str, diff: TableDiff, changes: Iterator[Changes], poll: _P
         if diff.catalog_table.is_merge_tree or diff.catalog_table.engine == "Memory":
             poll.combinable_names.add(name)
     poll.indexes[name] = diff.index
+    poll.hash_fingerprints[name] = diff.hash_fingerprint
     return diff.update is not None
 
 
@@ -283,13 +291,14 @@ def _build_join_errors(label: str, poll: _Poll) -> dict[str, str]:
     return dict.fromkeys(sorted(keys), message)
 
 
-def _restore_indexes(label: str, request: SessionRequest) -> dict[str, RowIndex]:
+def _restore_indexes(label: str, request: SessionRequest) -> tuple[dict[str, RowIndex], dict[str, str]]:
+    """Return the stored indexes and their hash fingerprints, by table name."""
     if request.checkpoint is None:
-        return {}
+        return {}, {}
     indexes = decode_state(request.state)
     token = msgspec.msgpack.decode(request.checkpoint.resume_token, type=_ResumeToken)
     if {name: index.digest for name, index in indexes.items()} != token.digests:
         raise LogGapError(
             f"{label}: the stored row hashes do not match position {request.checkpoint.position.text}"
         )
-    return indexes
+    return indexes, token.hash_fingerprints
