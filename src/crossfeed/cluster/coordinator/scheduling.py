@@ -155,6 +155,11 @@ class Scheduler:
         names = [mirror.table.name for mirror in self._definition.get_captured_mirrors(shard_id)]
         return [*names, *list_pair_keys(names)]
 
+    def _find_corrected_offset(self, shard_id: ShardId) -> LogOffset:
+        """Return where the last error of the build's tables ended. No version may stop before it."""
+        offsets = map(self.captures[shard_id].corrected_offsets.get, self._list_error_keys(shard_id))
+        return max(filter(None, offsets), default=(0, 0))
+
     def find_unfinished_logs(self, record: ViewRecord) -> list[ShardId]:
         """Return the shards that have segments after the cursors of `record`."""
         return [
@@ -173,6 +178,9 @@ class Scheduler:
 
         def has_replayed(cursor: Cursor) -> bool:
             shard_id = cursor.shard_id
+            # A donor of one table also stops at positions at which a pair of tables has an error.
+            if cursor.position.log_offset < self._find_corrected_offset(shard_id):
+                return False
             if (
                 cursor.position.log_offset
                 < record.lookup_positions.get(shard_id.key, cursor.position).log_offset
@@ -397,8 +405,7 @@ class Scheduler:
             (mirror, starts[mirror.name].sequence if mirror.name in starts else 0)
             for mirror in self._definition.get_captured_mirrors(shard_id)
         ]
-        corrections = map(capture.corrected_offsets.get, self._list_error_keys(shard_id))
-        minimum_offset = max(filter(None, [minimum_offset, *corrections]), default=None)
+        minimum_offset = max(minimum_offset or (0, 0), self._find_corrected_offset(shard_id))
         reads: list[Read] = []
         size = 0
         for sequence in range(cursor.sequence, capture.log.next_sequence):
@@ -409,7 +416,7 @@ class Scheduler:
                     size += part.decoded_size
             is_full = size >= limits.size or sequence - cursor.sequence >= limits.segment_count
             # Several segments can end at one position, so only a later one proves that all have been read.
-            if is_full and segment.position and segment.position.log_offset > (minimum_offset or (0, 0)):
+            if is_full and segment.position and segment.position.log_offset > minimum_offset:
                 complete_at = _advance_time(cursor.complete_at, segment.complete_at)
                 return reads, self._create_cursor(shard_id, sequence + 1, segment.position, complete_at)
         # A report may be older than the cursor, after a change of coordinator.
