@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 
 from crossfeed.columnar.collapse import collapse_changes
+from crossfeed.engine.coverage import KeyCoverage
 from crossfeed.engine.partial_mirror import PartialAccess
 from crossfeed.engine.relation import UNCHANGED, Relation, Slice
 from crossfeed.model.access import AccessEstimate
@@ -185,3 +186,25 @@ def test_only_uncovered_keys_are_looked_up():
         {("db_a", 0): Changes.from_rows(rows)}, False, accesses, lambda item: requests.extend(item.keys) or []
     )
     assert {"n": 7} in requests[0][1].to_pylist(), "a repair refetches the key of a row that its step updates"
+
+
+def test_new_references_to_one_key_test_its_stored_rows_once(monkeypatch):
+    def count_rows(coverage, slots):
+        tested_counts.append(len(slots))
+        return evaluate_predicate(coverage, slots)
+
+    columns, row_count = "id BIGINT; n BIGINT; d BIGINT", 2000
+    tables = [build_table("db.a", columns, 100), build_table("db.b", columns, 200_000)]
+    sql = "SELECT a.id, b.d FROM db.a LEFT JOIN db.b ON b.id = a.n WHERE a.d > 0"
+    plan, _ = add_reductions(plan_sql(sql, tables), lambda _: AccessEstimate())
+    cluster, tested_counts, evaluate_predicate = LocalCluster(plan, 1), [], KeyCoverage._evaluate_predicate
+    monkeypatch.setattr(KeyCoverage, "_evaluate_predicate", count_rows)
+    looked_up = pa.table({"id": [1], "d": [7]})
+    for d in (0, 1):  # The first rows fail the predicate, and so do not reference the key.
+        ids = np.arange(row_count) + d * row_count
+        rows = pa.table({"id": ids, "n": np.ones_like(ids), "d": np.full_like(ids, d)})
+        changes, accesses = {("db_a", 0): Changes.from_rows(rows)}, {"db_b": PartialAccess(True)}
+        cluster.run_step(changes, True, accesses, lambda item: [(0, looked_up) for _ in item.keys])
+        cluster.commit()
+    assert cluster.read_view()["d"].to_pylist() == [7] * row_count
+    assert sum(tested_counts) < 5 * row_count

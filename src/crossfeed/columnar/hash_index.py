@@ -39,7 +39,9 @@ _BATCH_SIZE = 64
 _LINE_LENGTH = LINE_SIZE // 8
 _MERGE_BATCH_SIZE = 256
 _MERGE_BUFFER_LENGTH = 1536
-_CORRUPT, _TOO_MANY_DEAD = -1, -2
+_CORRUPT, _TOO_MANY_SKIPPED = -1, -2
+_MAX_SKIPPED_PER_HASH = 32  # Skipping this many entries costs about as much as deduplicating one hash.
+_NO_SKIP_LIMIT = 1 << 62
 _SIZE_RATIO = 8
 _MIN_RUN_LENGTH = 1024
 _MIN_ARENA_LENGTH = 1 << 16
@@ -186,16 +188,16 @@ def _collect_slots(
     states: np.ndarray,
     accepted_states: np.ndarray,
     limit: int,
-    max_dead_count: int,
+    max_skipped_count: int,
     found: np.ndarray,
     matches: np.ndarray,
 ) -> int:
     """Fill `matches` with rows and slots as far as it reaches, and return the total number of matches.
 
     `found` is scratch space, with a row for each run and two more.
-    Returns `_CORRUPT`, or `_TOO_MANY_DEAD` after skipping more than `max_dead_count` removed slots.
+    Returns `_CORRUPT`, or `_TOO_MANY_SKIPPED` after over `max_skipped_count` slots in other states.
     """
-    total = dead_count = 0
+    total = skipped_count = 0
     line = get_address(found) + 8 * _BATCH_SIZE * (len(runs) + 1)
     store_word(line + LINE_SIZE, 0)
     for start in range(0, len(hashes), _BATCH_SIZE):
@@ -223,10 +225,10 @@ def _collect_slots(
                             matches[0, total], matches[1, total] = start + row, slot
                         total += 1
                     else:
-                        dead_count += states[slot] == 0
+                        skipped_count += 1
                     address += 8
-            if dead_count > max_dead_count:
-                return _TOO_MANY_DEAD
+            if skipped_count > max_skipped_count:
+                return _TOO_MANY_SKIPPED
     return total
 
 
@@ -334,18 +336,38 @@ class HashIndex:
             self.is_purging &= not self._is_merge_purging
         if self.is_purging and not self._merge:
             if self._entry_count < _MIN_BACKGROUND_LENGTH:
-                self._purge_now(states)
+                self._replace_runs(slice(None), _merge_runs(self._runs, _NO_ENTRIES, states))
+                self.is_purging = False
             else:
                 self._start_merge(0, states)
 
     def probe(
         self, hashes: Hashes, states: States, accepted_states: Mask, limit: int
     ) -> tuple[Indexes, Indexes]:
-        """Return `(rows, slots)`: for each of `hashes` in order, up to `limit` slots in an accepted state."""
+        """Return `(rows, slots)`: for each of `hashes` in order, up to `limit` slots in an accepted state.
+
+        Each repetition of a hash would skip all of that hash's other slots again, which is quadratic. So a
+        probe that skips many starts again with distinct hashes, and then skips each entry at most once.
+        """
         for run in self._runs:
             if run.arena:
                 run.arena.prefetch(hashes, run.find_ranges)
-        capacity, max_dead_count = 2 * len(hashes), self._entry_count + 16 * len(hashes)
+        max_skipped_count = _MAX_SKIPPED_PER_HASH * len(hashes) + _MIN_RUN_LENGTH
+        if matches := self._collect_matches(hashes, states, accepted_states, limit, max_skipped_count):
+            return matches
+        distinct, hash_ids = np.unique(hashes & np.uint64(_HASH_MASK), return_inverse=True)
+        matches = self._collect_matches(distinct, states, accepted_states, limit, _NO_SKIP_LIMIT)
+        assert matches is not None
+        counts = np.bincount(matches[0], minlength=len(distinct))
+        rows = np.repeat(np.arange(len(hashes)), counts[hash_ids])
+        offsets = np.cumsum(counts)[hash_ids] - np.cumsum(counts[hash_ids])
+        return rows, matches[1][np.arange(len(rows)) + offsets[rows]]
+
+    def _collect_matches(
+        self, hashes: Hashes, states: States, accepted_states: Mask, limit: int, max_skipped_count: int
+    ) -> tuple[Indexes, Indexes] | None:
+        """Return the result of `probe`, or None after skipping more than `max_skipped_count` slots."""
+        capacity = 2 * len(hashes)
         while True:
             matches = np.empty((2, capacity), np.int64)
             total = _collect_slots(
@@ -354,21 +376,17 @@ class HashIndex:
                 states,
                 accepted_states,
                 limit,
-                max_dead_count,
+                max_skipped_count,
                 self._found,
                 matches,
             )
             if total == _CORRUPT:
                 raise build_corruption_error()
-            if total == _TOO_MANY_DEAD:
-                self._purge_now(states)
-            elif total <= capacity:
+            if total == _TOO_MANY_SKIPPED:
+                return None
+            if total <= capacity:
                 return matches[0, :total], matches[1, :total]
-            capacity = max(capacity, total)
-
-    def _purge_now(self, states: States) -> None:
-        self._replace_runs(slice(None), _merge_runs(self._runs, _NO_ENTRIES, states))
-        self._merge, self._merged_runs, self.is_purging = None, slice(0, 0), False
+            capacity = total
 
     def _start_merge(self, start: int, states: States) -> None:
         self._merge = _MERGE_EXECUTOR.submit(

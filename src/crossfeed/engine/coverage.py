@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, Mask, get_arrays
+from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.engine.error_causes import find_error_cells
 from crossfeed.engine.expressions import ExpressionEvaluator, PredicateFilter
 from crossfeed.engine.layout import RelationLayout
@@ -60,9 +61,15 @@ class KeyCoverage:
         return is_passing
 
     def _has_reference(self, keys: pa.Table, states: Mask) -> Mask:
-        return self._relation.has_match(
+        """Each distinct key is searched once, since a search may evaluate the predicate on all its rows."""
+        arrays = get_arrays(keys, self._names)
+        key_ids, key_count = assign_group_ids_by_hash(arrays)
+        rows = np.empty(key_count, np.int64)
+        rows[key_ids] = np.arange(len(key_ids))
+        is_referenced = self._relation.has_match(
             self._names,
-            get_arrays(keys, self._names),
+            [array.take(rows) for array in arrays],
             states,
             lambda _, slots: self._evaluate_predicate(slots),
         )
+        return is_referenced[key_ids]
