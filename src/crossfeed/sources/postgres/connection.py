@@ -179,7 +179,7 @@ class Connection(psycopg.Connection[tuple[Any, ...]]):
             return stop.value
 
 
-def _open_connection(context: ShardContext, cancelled: threading.Event, **overrides: Any) -> Connection:
+def open_connection(context: ShardContext, cancelled: threading.Event, **overrides: Any) -> Connection:
     """Connect to the shard's primary server. `overrides` are libpq parameters."""
     defaults = {
         "connect_timeout": RESPONSE_TIMEOUT_SECONDS,
@@ -221,7 +221,7 @@ def probe_server(
     context: ShardContext, cancelled: threading.Event, **overrides: Any
 ) -> tuple[object, dict[str, str]]:
     """Return the start time of a new connection's server, or None for a standby, and its address."""
-    with closing(_open_connection(context, cancelled, **overrides)) as connection:
+    with closing(open_connection(context, cancelled, **overrides)) as connection:
         [(start_time, is_standby)] = connection.query(_SERVER_QUERY)
         address = {key: str(getattr(connection.info, key)) for key in _ADDRESS_KEYS}
     return None if is_standby else start_time, address
@@ -368,7 +368,7 @@ class ConnectionPool:
             raise TransientError(f"{self.context.label}: the session is closed")
         if not self._host_parameters and has_several_hosts(self.context):
             self._host_parameters = _sort_hosts(self.context, self.cancelled)
-        connection = _open_connection(self.context, self.cancelled, **self._host_parameters, **overrides)
+        connection = open_connection(self.context, self.cancelled, **self._host_parameters, **overrides)
         try:
             connection.query(_SESSION_SETTINGS)
             self._check_server(connection)
