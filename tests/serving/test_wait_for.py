@@ -105,11 +105,13 @@ def test_served_lsn_ends_the_wait_during_an_outage(gateway):
         assert connection.execute("SELECT crossfeed.wait_for('erp', '0/1')").fetchone() == (True,)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the replica's head is readable")
-def test_head_of_a_replica_with_an_unknown_lag_does_not_end_the_wait(gateway):
+def test_wait_during_an_unknown_lag_ends_only_if_capture_returns_a_head(gateway):
+    """Capture returns none for a replica without its primary, and one for a primary with a dead standby."""
     gateway.database.set_status(build_status(complete_at=time.time() + 3600, is_lag_known=False))
-    with gateway.connect() as connection, pytest.raises(psycopg.Error):
-        connection.execute("SET statement_timeout = '60s'; SELECT crossfeed.wait_for('erp')")
+    with gateway.connect() as connection:
+        assert connection.execute("SELECT crossfeed.wait_for('erp')").fetchone() == (True,)
+        gateway.head = HeadRead(1, None)
+        check_wait_times_out(connection, "'erp'")
 
 
 def test_outage_of_another_source_does_not_delay_a_served_position(gateway):

@@ -218,6 +218,13 @@ class SourceSession(ABC):
         """Return why `fetch_head` may now omit the commits of another server, or else empty text."""
         return ""
 
+    def is_head_sufficient(self) -> bool:
+        """Return whether `crossfeed.wait_for` may rely on the last `fetch_head`.
+
+        It stays true if the lag is unknown only through an ordinary fault, such as a dead standby.
+        """
+        return True
+
     @abstractmethod
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
         """Return descriptors of chunks that cover `table`, including keys inserted later.

@@ -244,9 +244,6 @@ def test_view_is_not_fresh_while_its_replicas_lag_is_unknown(servers, tmp_path):
         pipeline.wait_for_status("items", "fresh")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a late replica looks like a current one"
-)
 def test_wait_includes_a_write_that_a_replica_with_an_unknown_lag_lacks(servers, tmp_path):
     primary, standby, _ = servers
     run_commands(connect(primary), "CONFIG SET repl-ping-replica-period 1; ACL SETUSER default -info")

@@ -84,6 +84,7 @@ class CaptureSession:
         changed_at: By table name, the monotonic time at which the log last had a change to it.
         background_error: What has ended another thread. The next `capture_batch` raises it.
         last_probe: The monotonic time at which the latest probe of the log's head began, and its result.
+            The offset is None unless `SourceSession.is_head_sufficient`.
         history_start: The last result of `SourceSession.retain_history`.
     """
 
@@ -108,7 +109,7 @@ class CaptureSession:
         self._totals = totals
         self._report_progress = report_progress
         self._get_time = get_time
-        self.last_probe: tuple[float, LogOffset] | None = None
+        self.last_probe: tuple[float, tuple[int, int | None]] | None = None
         self._reported_at = 0.0
         self._write_durations = (0.0, 0.0)
         self._writer = ThreadPoolExecutor(1, "segment-writer")
@@ -309,7 +310,8 @@ class CaptureSession:
         while not self._is_closed.is_set():
             started_at, head = time.monotonic(), self.source_session.fetch_head()
             self._head_probes.append((started_at, head, self.source_session.describe_unknown_lag()))
-            self.last_probe = (started_at, head)
+            is_sufficient = self.source_session.is_head_sufficient()
+            self.last_probe = (started_at, head if is_sufficient else (head[0], None))
             self._is_closed.wait(_HEAD_PROBE_INTERVAL)
 
     def _run_backfills(self, backfills: Sequence[Backfill]) -> None:
