@@ -9,6 +9,8 @@ from crossfeed.cluster.capture.heads import HeadService
 from crossfeed.cluster.clock import CoordinatorClock
 from crossfeed.cluster.messages import HeadRead
 from crossfeed.model.errors import TransientError
+from crossfeed.model.status import LAGGING_THRESHOLD
+from crossfeed.storage.metadata_store import SqliteMetadataStore
 
 
 @pytest.mark.parametrize("offset", [-3600, 0, 3600])
@@ -25,6 +27,26 @@ def test_step_of_the_local_clock_does_not_move_the_estimate(monkeypatch):
     clock, stepped_time = CoordinatorClock(), time.time() + 86_400
     monkeypatch.setattr(time, "time", lambda: stepped_time)
     assert clock.get_time() < stepped_time - 3600
+
+
+@pytest.mark.parametrize("step_seconds", [0.5, 3600])
+@pytest.mark.parametrize("successor_kind", ["same boot", "standby", "other boot"])
+def test_successor_whose_unix_time_is_earlier_continues_the_clock(
+    tmp_path, monkeypatch, successor_kind, step_seconds
+):
+    metadata, previous, get_real_time = SqliteMetadataStore(tmp_path / "db"), CoordinatorClock(), time.time
+    previous.take_over(metadata)
+    monkeypatch.setattr(time, "time", lambda: get_real_time() - step_seconds)
+    if successor_kind != "same boot":
+        monkeypatch.setattr("crossfeed.cluster.clock._read_boot_id", lambda: "other")
+    assert CoordinatorClock.from_record(metadata, is_lower_bound=True).get_time() < get_real_time() + 0.1
+    successor = CoordinatorClock.from_record(metadata)
+    if successor_kind == "standby":
+        successor.add_sample(time.monotonic(), previous.get_active_time(), time.monotonic())
+    successor.take_over(metadata)
+    expected_jump = LAGGING_THRESHOLD if successor_kind == "other boot" else -0.1
+    assert get_real_time() + expected_jump < successor.get_active_time()
+    assert successor.get_active_time() < get_real_time() + expected_jump + LAGGING_THRESHOLD
 
 
 def test_head_that_was_probed_before_the_request_is_no_answer():

@@ -35,7 +35,6 @@ def test_time_from_a_clock_that_was_ahead_does_not_hide_later_lag(cursor_offset_
     assert {cursor.complete_at for cursor in schedule.record.cursors} == {expected_time}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a segment's time does not name its clock")
 def test_segment_from_a_clock_that_was_ahead_does_not_hide_a_backlog(tmp_path):
     definition = ViewDefinition("view", 1, "", (), plan_sql("SELECT order_id FROM erp.orders"))
     (shard_id,), store = definition.get_tables_by_shard(), LocalObjectStore(tmp_path)

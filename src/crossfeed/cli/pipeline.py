@@ -138,6 +138,7 @@ def run_node(
     # A node has no shutdown work: its recovery path is the same after any exit.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     with speed_up_imports():
+        from crossfeed.cluster.clock import CoordinatorClock
         from crossfeed.cluster.network import Network
         from crossfeed.cluster.node import Node, retry_transient_errors
         from crossfeed.cluster.reload import ConfigWatcher
@@ -170,9 +171,12 @@ def run_node(
 
     async def start_node() -> None:
         storage = await retry_transient_errors(lambda: asyncio.to_thread(open_storage))
+        clock = await retry_transient_errors(
+            lambda: asyncio.to_thread(CoordinatorClock.from_record, storage.metadata, role is Role.CAPTURE)
+        )
         network = Network(config.cluster, storage.pipeline_id)
         tasks = [
-            run_role(Node(config, storage, network, address, advertise)),
+            run_role(Node(config, storage, network, address, advertise, clock)),
             PipelineGuard(storage).raise_on_replacement(_REPLACEMENT_CHECK_INTERVAL * config.polling_scale),
         ]
         finished, _ = await asyncio.wait(

@@ -15,6 +15,7 @@ from rich.live import Live
 from rich.table import Table
 from rich.text import Text
 
+from crossfeed.cluster.clock import CoordinatorClock
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.monitoring.report import NO_COORDINATOR_MESSAGE, STATUS_KEY, PipelineStatus, decode_status
@@ -81,8 +82,9 @@ def fetch_status(storage: PipelineStorage) -> PipelineStatus:
             return decode_status(entry.value)
     snapshot, now = read_view_snapshot(storage.metadata), time.time()
     cause = _describe_missing_status(storage.metadata)
+    lag_time = CoordinatorClock.from_record(storage.metadata).get_time()
     views = tuple(
-        describe_build(snapshot.records[item.build], cause, now)
+        describe_build(snapshot.records[item.build], cause, lag_time)
         for item in snapshot.catalog.definitions
         if item.build in snapshot.records
     )

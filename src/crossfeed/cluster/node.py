@@ -28,7 +28,7 @@ _CONNECTED_POLL_INTERVAL = 30.0
 _MIN_POLL_INTERVAL, _MAX_POLL_INTERVAL = 0.2, 3.0
 _POLL_INTERVAL_PER_READ_DURATION = 20
 _FIRST_POLL_INTERVAL_PER_READ_DURATION = 3
-_CLOCK_SAMPLE_INTERVAL = 2.0
+CLOCK_SAMPLE_INTERVAL = 2.0
 _logger = logging.getLogger(__name__)
 
 
@@ -173,7 +173,7 @@ class CoordinatorLink:
                 await asyncio.sleep(_MIN_POLL_INTERVAL)
             else:
                 self._node.clock.add_sample(sent_at, reply.unix_time, time.monotonic())
-                await asyncio.sleep(_CLOCK_SAMPLE_INTERVAL * self._node.config.polling_scale)
+                await asyncio.sleep(CLOCK_SAMPLE_INTERVAL * self._node.config.polling_scale)
 
     async def _wait_for_next_poll(self) -> None:
         if self._connection is None:

@@ -131,7 +131,8 @@ class Monitor:
             self._node_history, self._sampler, self.definitions = None, StatusSampler(), ()
             return
         config, history = self.config, self._node_history or NodeHistory(None)
-        sources = tuple(self._sampler.sample_sources(config, membership, definitions, now, has_stalled))
+        lag_time = membership.get_time()
+        sources = tuple(self._sampler.sample_sources(config, membership, definitions, lag_time, has_stalled))
         nodes = (
             NodeStatus("coordinator", self._coordinator_address, "", self._process_id),
             *list_nodes(membership),
@@ -145,7 +146,7 @@ class Monitor:
             pipeline_id,
             now,
             True,
-            tuple(self._sampler.sample_views(membership, definitions, now)),
+            tuple(self._sampler.sample_views(membership, definitions, lag_time)),
             sources,
             nodes,
             page_url,

@@ -361,7 +361,9 @@ class ViewMaintainer:
         reports = list(filter(None, map(self._membership.captures.get, self._shard_ids)))
         captures = {report.shard_id: report.record for report in reports}
         history_starts = {report.shard_id: report.history_start for report in reports}
-        return Scheduler(self.definition, captures, self._builds.segments, history_starts)
+        return Scheduler(
+            self.definition, captures, self._builds.segments, history_starts, self._membership.get_time
+        )
 
     async def _create_schedule(self, scheduler: Scheduler, range_count: int) -> Schedule:
         record = self._access.update_paths(self._latest, scheduler.captures)

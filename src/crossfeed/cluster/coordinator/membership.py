@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from crossfeed.cluster.connection import Connection
@@ -78,6 +78,7 @@ class Membership:
     """Holds no durable state: a new coordinator rebuilds it as the nodes reconnect.
 
     Attributes:
+        get_time: The pipeline's clock, on which every `complete_at` is.
         range_count: The number of ranges that views should have. It follows the number of workers.
         next_change: Is set, and then replaced, when a node or a replica has news.
         deferred_reports: Those of captures that follow a later catalog than the maintainers.
@@ -90,7 +91,14 @@ class Membership:
         serving_changed: Set when `query_nodes` or `view_reports` has a new entry.
     """
 
-    def __init__(self, range_count: int, standby_count: int, shrink_delay: float) -> None:
+    def __init__(
+        self,
+        range_count: int,
+        standby_count: int,
+        shrink_delay: float,
+        get_time: Callable[[], float] = time.time,
+    ) -> None:
+        self.get_time = get_time
         self.range_count = range_count
         self.workers: list[Worker] = []
         self.captures: dict[ShardId, CaptureReport] = {}

@@ -275,7 +275,8 @@ class MirrorController:
         return [self._membership.captures[shard_id].record.writer for shard_id in self._shard_ids]
 
     def _get_source_lag(self) -> float:
-        return time.time() - min(self._membership.captures[key].record.complete_at for key in self._shard_ids)
+        complete_at = min(self._membership.captures[key].record.complete_at for key in self._shard_ids)
+        return self._membership.get_time() - complete_at
 
     def _list_recent_batches(self) -> Sequence[_Batch]:
         while self._batches and self._batches[0].time < time.monotonic() - _WINDOW_SECONDS:

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Callable
 from dataclasses import replace
 
@@ -80,6 +79,7 @@ class _ActiveCoordinator:
     ) -> None:
         self._known_manifests = known_manifests
         self._storage = node.storage
+        self._clock = node.clock
         self._lease = lease
         self._membership = membership
         self._may_have_standby = node.config.metadata is not None
@@ -104,6 +104,7 @@ class _ActiveCoordinator:
                 self._membership, self._storage.metadata, self._lease.epoch, lambda: self._catalog
             )
             tasks.create_task(serving.run())
+            tasks.create_task(self._clock.store_periodically(self._storage.metadata))
             await self._report_until_migrated()
             await self._update_maintainers(tasks)
             tasks.create_task(self._catalog_owner.run(self._builds, lambda: self._update_maintainers(tasks)))
@@ -242,7 +243,7 @@ async def run_coordinator(
         elif isinstance(message, ReadHead):
             return await membership.relay_head_request(message)
         elif isinstance(message, ReadClock):
-            return ClockRead(time.time())
+            return ClockRead(membership.get_time())
         elif isinstance(message, ReadViews):
             return await view_relay.read_views(message)
         else:
@@ -278,13 +279,17 @@ async def run_coordinator(
             check_pipeline=PipelineGuard(node.storage).check_pipeline,
         )
         standby_task.cancel()
-        membership = Membership(
-            range_count, node.config.standby_count, node.config.cluster.shrink_delay_seconds
-        )
         lease_reporter = asyncio.create_task(report_overdue_lease(lease))
         try:
             arguments = (node.storage.metadata, COORDINATOR_FENCE_KEY, lease.epoch)
             metadata = await asyncio.to_thread(FencedMetadataStore.acquire, *arguments)
+            await asyncio.to_thread(node.clock.take_over, metadata)
+            membership = Membership(
+                range_count,
+                node.config.standby_count,
+                node.config.cluster.shrink_delay_seconds,
+                node.clock.get_active_time,
+            )
             fenced_node = replace(node, storage=replace(node.storage, metadata=metadata))
             coordinator = await asyncio.to_thread(
                 _ActiveCoordinator, fenced_node, watcher, lease, membership, segments, standby.manifests

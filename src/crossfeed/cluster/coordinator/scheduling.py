@@ -15,7 +15,7 @@ passed that point.
 """
 
 import time
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -46,6 +46,7 @@ STEP_SIZE_PER_RANGE = 32 << 20
 _MAX_SEGMENTS_PER_VERSION = 500
 _PREFETCHED_SEGMENT_COUNT = 64
 _EXPECTED_CHUNK_SIZE = 4 << 20
+_MAX_CLOCK_ERROR = 1.0
 
 
 class _Limits(NamedTuple):
@@ -114,7 +115,9 @@ class Scheduler:
         captures: Mapping[ShardId, CaptureRecord],
         segments: SegmentCache,
         history_starts: Mapping[ShardId, LogOffset | None] | None = None,
+        get_time: Callable[[], float] = time.time,
     ) -> None:
+        self._get_time = get_time
         self._history_starts = history_starts or {}
         self._definition = definition
         self.captures = captures
@@ -417,13 +420,13 @@ class Scheduler:
             is_full = size >= limits.size or sequence - cursor.sequence >= limits.segment_count
             # Several segments can end at one position, so only a later one proves that all have been read.
             if is_full and segment.position and segment.position.log_offset > minimum_offset:
-                complete_at = _advance_time(cursor.complete_at, segment.complete_at)
+                complete_at = _advance_time(cursor.complete_at, segment.complete_at, self._get_time())
                 return reads, self._create_cursor(shard_id, sequence + 1, segment.position, complete_at)
         # A report may be older than the cursor, after a change of coordinator.
         if capture.checkpoint is None or capture.checkpoint.position.log_offset < cursor.position.log_offset:
             return reads, cursor
         sequence = max(capture.log.next_sequence, cursor.sequence)
-        complete_at = _advance_time(cursor.complete_at, capture.complete_at)
+        complete_at = _advance_time(cursor.complete_at, capture.complete_at, self._get_time())
         return reads, self._create_cursor(shard_id, sequence, capture.checkpoint.position, complete_at)
 
     def _create_cursor(
@@ -436,6 +439,6 @@ class Scheduler:
         return Cursor(shard_id, sequence, position, text, complete_at, cause)
 
 
-def _advance_time(previous: float, reported: float) -> float:
-    """Return the later time, unless `previous` came from a clock that was ahead and would hide all lag."""
-    return reported if previous > time.time() else max(previous, reported)
+def _advance_time(previous: float, reported: float, now: float) -> float:
+    """Return the later time, or 0. One after `now` came from another clock, and would hide all lag."""
+    return max((item for item in (previous, reported) if item <= now + _MAX_CLOCK_ERROR), default=0.0)

@@ -1,10 +1,12 @@
-"""What a standby coordinator does to shorten its takeover. Nothing here is needed for correctness."""
+"""What a standby coordinator does to shorten its takeover, and to continue the pipeline's clock exactly."""
 
 import asyncio
 import time
 from contextlib import suppress
 
-from crossfeed.cluster.node import Node, ignore_message
+from crossfeed.cluster.connection import Connection
+from crossfeed.cluster.messages import ClockRead, ReadClock
+from crossfeed.cluster.node import CLOCK_SAMPLE_INTERVAL, Node, ignore_message, wait_for_event
 from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.manifest import Manifest, read_manifest
@@ -61,10 +63,19 @@ class Standby:
                 else:
                     connected_epoch = holder.epoch
                     try:
-                        await connection.closed.wait()
+                        await self._sample_clock(connection)
                     finally:
                         connection.close()
             await asyncio.sleep(_POLL_INTERVAL)
+
+    async def _sample_clock(self, connection: Connection) -> None:
+        """Return when `connection` has closed."""
+        while not connection.closed.is_set():
+            sent_at = time.monotonic()
+            with suppress(TransientError):
+                reply = await connection.request(ReadClock(), ClockRead)
+                self._node.clock.add_sample(sent_at, reply.unix_time, time.monotonic())
+            await wait_for_event(connection.closed, CLOCK_SAMPLE_INTERVAL)
 
     async def _follow_manifests(self) -> None:
         def read_manifests() -> dict[int, Manifest]:

@@ -3,6 +3,7 @@
 import dataclasses
 import math
 import re
+import time
 from collections.abc import Iterator
 
 import msgspec
@@ -72,9 +73,12 @@ def build_staleness_warnings(status: ViewStatus, now: float) -> Iterator[str]:
 
 def encode_status_variable(views: ViewStates, now: float) -> str:
     """Return the JSON behind the tables of the `crossfeed` schema. An infinite `now` becomes null."""
+    # The pipeline's clock stays ahead of a Unix time that has been set back.
+    clock_offset = max(round(now - time.time()), 0) if math.isfinite(now) else 0
     rows = [
         msgspec.to_builtins(state.status)
         | {"is_published": state.is_published, "now": now, "lagging_before": now - LAGGING_THRESHOLD}
+        | {"clock_offset": clock_offset}
         for state in views.values()
     ]
     return msgspec.json.encode(rows).decode()

@@ -7,7 +7,7 @@
 
 CREATE MACRO get_view_statuses() AS from_json(coalesce(getvariable('status'), '[]'), '[{
     "name": "VARCHAR", "version": "BIGINT", "message": "VARCHAR", "is_published": "BOOLEAN", "now": "DOUBLE",
-    "lagging_before": "DOUBLE",
+    "lagging_before": "DOUBLE", "clock_offset": "DOUBLE",
     "shards": [{
         "source": "VARCHAR", "shard": "INTEGER", "generation": "BIGINT", "position": "VARCHAR",
         "complete_at": "DOUBLE", "status": "VARCHAR", "message": "VARCHAR", "is_lag_known": "BOOLEAN"
@@ -25,7 +25,7 @@ CREATE MACRO get_shard_status(v, s) AS
 CREATE VIEW crossfeed.shards AS
 SELECT v.name AS view_name, v.version, s.source, s.shard, s.generation, s.position,
     postgres_catalog.get_shard_lag(v, s) AS lag_seconds, postgres_catalog.get_shard_status(v, s) AS status,
-    if(s.is_lag_known, to_timestamp(nullif(s.complete_at, 0)), NULL) AS complete_at,
+    if(s.is_lag_known, to_timestamp(nullif(s.complete_at, 0) - v.clock_offset), NULL) AS complete_at,
     nullif(s.message, '') AS message
 FROM (SELECT v, unnest(v.shards) AS s FROM (SELECT unnest(postgres_catalog.get_view_statuses()) AS v))
 WHERE v.is_published;
