@@ -117,18 +117,7 @@ def test_exporter_with_a_restored_record_keeps_the_files_of_later_versions(
     assert files <= list_data_files(export)
 
 
-@pytest.mark.parametrize(
-    "later_export_count",
-    [
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a copy has the same record as a successor"
-            ),
-        ),
-        1,
-    ],
-)
+@pytest.mark.parametrize("later_export_count", [0, 1])
 def test_copy_of_a_pipeline_keeps_the_uncommitted_files_of_the_original(
     storage, view, export, tmp_path, monkeypatch, later_export_count
 ):
@@ -151,4 +140,35 @@ def test_copy_of_a_pipeline_keeps_the_uncommitted_files_of_the_original(
     for _ in range(later_export_count):
         original.export_latest_version()
     assert set(map(Path, DeltaTable(export.url).file_uris())) <= list_data_files(export)
+    check_rows(export, view)
+
+
+def test_files_of_another_process_are_deleted_after_a_grace_period(storage, view, export, monkeypatch):
+    now, committed_files = 0, list_data_files(export)
+    monkeypatch.setattr(TableLog, "commit", fail_commit)
+    with pytest.raises(TransientError, match="No space"):
+        TableExporter(storage, "view", export, 2).export_latest_version()
+    [leftover_path] = list_data_files(export) - committed_files
+    successor = TableExporter(storage, "view", export, 3, monotonic_clock=lambda: now)
+    for elapsed_seconds, is_kept in ((0, True), (599, True), (1, False)):
+        now += elapsed_seconds
+        successor.record_failure("No space")
+        with pytest.raises(TransientError, match="No space"):
+            successor.export_latest_version()
+        assert leftover_path.exists() == is_kept
+
+
+def test_file_that_is_deleted_before_its_commit_is_not_committed(storage, view, export, monkeypatch):
+    def delete_new_files_and_commit(*arguments):
+        for path in list_data_files(export) - committed_files:
+            path.unlink()
+        commit(*arguments)
+
+    committed_files, commit = list_data_files(export), TableLog.commit
+    exporter = TableExporter(storage, "view", export, 2)
+    with monkeypatch.context() as patches, pytest.raises(TransientError, match="before its commit"):
+        patches.setattr(TableLog, "commit", delete_new_files_and_commit)
+        exporter.export_latest_version()
+    assert read_with_deltalake(export).num_rows == 50
+    exporter.export_latest_version()
     check_rows(export, view)

@@ -7,8 +7,13 @@ import pytest
 
 from crossfeed.export.data_files import FileLimits
 from crossfeed.export.exporter import TableExporter
-from crossfeed.export.location import TableLocation, get_commit_name
-from crossfeed.model.errors import TransientError
+from crossfeed.export.location import (
+    LAST_CHECKPOINT_NAME,
+    TableLocation,
+    get_checkpoint_name,
+    get_commit_name,
+)
+from crossfeed.model.errors import ConfigError, TransientError
 from tests.export.readers import count_text_rows, read_with_deltalake
 from tests.export.views import RandomView
 
@@ -28,7 +33,6 @@ def test_table_that_has_lost_a_file_is_rewritten(storage, export, prefix):
     assert count_text_rows(read_with_deltalake(export)) == count_text_rows(view.expected[view.version])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only data files and vectors are checked")
 def test_lost_commit_is_published_again(storage, export):
     view = RandomView(storage)
     exporter = TableExporter(storage, "view", export, 1)
@@ -38,6 +42,50 @@ def test_lost_commit_is_published_again(storage, export):
     TableLocation(export).store.delete([get_commit_name(1)])
     exporter.export_latest_version()
     assert count_text_rows(read_with_deltalake(export)) == count_text_rows(view.expected[view.version])
+
+
+DAMAGES = {
+    "deleted": Path.unlink,
+    "emptied": lambda path: path.write_bytes(b""),
+    "overwritten": lambda path: path.write_bytes(b"\xff" * path.stat().st_size),
+    "without_last_line": lambda path: path.write_bytes(b"".join(path.read_bytes().splitlines(True)[:-1])),
+}
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("damage", DAMAGES)
+@pytest.mark.parametrize(
+    ("commit_count", "name"),
+    [
+        (3, get_commit_name(2)),
+        (3, get_commit_name(1)),
+        (3, get_checkpoint_name(0)),
+        (3, LAST_CHECKPOINT_NAME),
+        (1, get_checkpoint_name(0)),
+    ],
+)
+def test_damaged_log_is_repaired_without_a_change_of_the_view(
+    storage, export, commit_count, name, damage, is_restarted
+):
+    view, exporter = RandomView(storage), TableExporter(storage, "view", export, 1)
+    for index in range(commit_count):
+        view.commit_changes(10, delete_count=index)
+        exporter.export_latest_version()
+    DAMAGES[damage](Path(export.url, name))
+    exporter = TableExporter(storage, "view", export, 2) if is_restarted else exporter
+    for _ in range(2):
+        exporter.export_latest_version()
+        assert count_text_rows(read_with_deltalake(export)) == count_text_rows(view.expected[view.version])
+        view.commit_changes(10)
+
+
+def test_head_that_another_writer_has_replaced_stops_the_export(storage, export):
+    view, exporter = RandomView(storage), TableExporter(storage, "view", export, 1)
+    view.commit_changes(10)
+    exporter.export_latest_version()
+    Path(export.url, get_commit_name(0)).write_text('{"commitInfo": {"timestamp": 1}}\n')
+    with pytest.raises(ConfigError, match="another writer"):
+        exporter.export_latest_version()
 
 
 @pytest.mark.parametrize("prefix", ["part", "deletion_vector"])

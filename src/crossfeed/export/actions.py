@@ -112,6 +112,14 @@ def encode_commit(old: TableVersion | None, new: TableVersion, is_data_change: b
     return msgspec.json.Encoder().encode_lines(actions)
 
 
+def is_other_commit(stored: bytes, commit: bytes) -> bool:
+    """Return whether the log file `stored` is another writer's, not `commit` or a damaged copy of it."""
+    try:
+        return not commit.startswith(stored) and bool(msgspec.json.Decoder().decode_lines(stored))
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return False
+
+
 def decode_commit_tombstones(commit: bytes) -> pa.Table:
     """Return the `remove` actions of a log file, as a table with that one column."""
     schema = pa.schema([_CHECKPOINT_SCHEMA.field("remove")])

@@ -47,10 +47,15 @@ def create_file_id(table_id: str, version: int) -> UUID:
     return UUID(table_id[:8] + secrets.token_hex(7) + f"{version:010x}", version=4)
 
 
+def parse_file_id(name: str) -> UUID | None:
+    match = None if name.startswith(_MARKER_PREFIX) else _FILE_ID_PATTERN.search(name)
+    return UUID(match[0]) if match else None
+
+
 def parse_file_version(table_id: str, name: str) -> int | None:
     """Return the table version that the file `name` was written for, or None if it is not the table's."""
-    match = None if name.startswith(_MARKER_PREFIX) else _FILE_ID_PATTERN.search(name)
-    return int(match[0][-10:], 16) if match and match[0].startswith(table_id[:8]) else None
+    file_id = parse_file_id(name)
+    return int(file_id.hex[-10:], 16) if file_id and file_id.hex.startswith(table_id[:8]) else None
 
 
 def is_uncommitted(record: ExportRecord, name: str) -> bool:

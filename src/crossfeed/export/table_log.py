@@ -12,7 +12,13 @@ So a paused predecessor can write only files that nothing refers to, or the same
 A file that was written for version N, and is not in a committed version C >= N, is in no later version
 either. So any exporter, even a fenced one, may delete it once the versions before C have expired.
 A file that was written for a version after the head may be a successor's. So it is deleted only if a fenced
-write succeeds after the file was listed, and the log has no commit that the record lacks.
+write succeeds after the file was listed, and the log has no commit that the record lacks. A copy of the
+pipeline has its own record, which fences nobody. So another process's file also gets a grace period, and a
+writer checks that its new files exist before it commits them.
+
+Readers trust the log: without its newest commit they return the previous version. So each export compares
+the log files that the head needs with what was written. It copies the head's commit again, and makes any
+other damaged file unnecessary by a checkpoint.
 
 A pipeline claims a location by writing a marker with the table's id, and looks for other markers before its
 first commit. So of two pipelines that claim it at once, at least one sees the other, and withdraws. A
@@ -21,7 +27,9 @@ successor inherits the marker, so it is deleted only after a fenced write has gi
 
 import math
 import re
+import zlib
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from uuid import UUID, uuid4
 
 import msgspec
@@ -34,6 +42,7 @@ from crossfeed.export.actions import (
     decode_commit_tombstones,
     encode_checkpoint,
     encode_commit,
+    is_other_commit,
 )
 from crossfeed.export.data_files import DataFile
 from crossfeed.export.location import (
@@ -46,6 +55,7 @@ from crossfeed.export.location import (
     get_checkpoint_name,
     get_commit_name,
     is_uncommitted,
+    parse_file_id,
     parse_file_version,
 )
 from crossfeed.model.concurrency import map_concurrently
@@ -57,6 +67,7 @@ from crossfeed.storage.records import ViewRecord
 
 _CHECKPOINT_INTERVAL = 10
 _CHECKED_FILE_COUNT = 16
+_UNCOMMITTED_GRACE_SECONDS = 600.0
 # Only this many checkpoints per retention period are remembered, and each costs one listing when it expires.
 _COLLECTION_COUNT = 8
 _LOG_FILE_PATTERN = re.compile(rf"{LOG_DIRECTORY}/(\d{{20}})\.")
@@ -71,11 +82,16 @@ class _Checkpoint(msgspec.Struct, frozen=True, array_like=True):
 
 
 class _State(msgspec.Struct, frozen=True):
-    """`checkpoints` are those that existed before `version` was committed, oldest first."""
+    """`checkpoints`, oldest first, and `log_checksums` are those from before `version` was committed."""
 
     version: TableVersion
     commit: bytes
     checkpoints: tuple[_Checkpoint, ...]
+    log_checksums: dict[str, int] = {}
+
+
+def _compute_checksums(files: dict[str, bytes]) -> dict[str, int]:
+    return {name: zlib.crc32(data) for name, data in files.items()}
 
 
 class TableLog:
@@ -100,7 +116,11 @@ class TableLog:
         self._collected_number = 0
         self._unchecked_names: set[str] = set()
         self._last_published: _Checkpoint | None = None  # It need not have a checkpoint file.
-        self._unpublished_commit: bytes | None = None
+        self._head_commit = b""
+        self._is_head_published = True
+        self._log_checksums: dict[str, int] = {}  # By name, from the last checkpoint on. Empty if unknown.
+        self._own_file_ids: set[UUID] = set()  # Of the version after `head`.
+        self._uncommitted_since: dict[str, float] = {}
         self._claim_location()
         if head := record.value.head:
             try:
@@ -112,10 +132,12 @@ class TableLog:
             self._checkpoints = [
                 replace(item, created_at=min(item.created_at, now)) for item in state.checkpoints
             ]
-            self._unpublished_commit = state.commit
-            pointer = location.read_optional(LAST_CHECKPOINT_NAME)
-            if pointer and msgspec.json.decode(pointer)["version"] == head.table_version:
+            self._head_commit, self._is_head_published = state.commit, False
+            if location.read_optional(get_checkpoint_name(head.table_version)):
                 self._checkpoints.append(_Checkpoint(head.table_version, now, head.state_name))
+                self._log_checksums = _compute_checksums(self._encode_checkpoint_files())
+            else:
+                self._log_checksums = state.log_checksums
 
     def is_intact(self) -> bool:
         """Return whether the location still holds this table."""
@@ -126,18 +148,20 @@ class TableLog:
         assert self.head is not None
         live_names = {name for file in self.head.files for name in file.list_object_names()}
         names = sorted(self._unchecked_names & live_names or live_names)
-        map_concurrently(lambda name: self.store.get(name, 0, 1), names[:_CHECKED_FILE_COUNT])
+        self._check_existence(names[:_CHECKED_FILE_COUNT])
         self._unchecked_names = set(names[_CHECKED_FILE_COUNT:])
 
     def create_file_id(self) -> UUID:
         """Return the id of one more file for the next version."""
-        return create_file_id(self._record.value.table_id, self._next_number)
+        file_id = create_file_id(self._record.value.table_id, self._next_number)
+        self._own_file_ids.add(file_id)
+        return file_id
 
     def commit(
         self, view: ViewRecord, schema_string: str, files: Sequence[DataFile], is_data_change: bool
     ) -> None:
         """Make `files`, which hold the rows of `view`, the next version. Call `publish_head` afterwards."""
-        assert view.version is not None and self._unpublished_commit is None
+        assert view.version is not None and self._is_head_published
         if not self.is_intact():
             raise TransientError(f"{self._location.url} was deleted during an export", RESET_HINT)
         record, number = self._record.value, self._next_number
@@ -153,39 +177,51 @@ class TableLog:
             view.cursors,
             math.ceil(self._retention_seconds),
         )
-        state = _State(version, encode_commit(self.head, version, is_data_change), tuple(self._checkpoints))
+        commit = encode_commit(self.head, version, is_data_change)
+        state = _State(version, commit, tuple(self._checkpoints), self._log_checksums)
         state_name = f"{PRIVATE_DIRECTORY}/state-{self.create_file_id()}"
         self.store.put(state_name, encode_header(state))
+        names = {name for file in files for name in file.list_object_names()}
+        try:
+            self._check_existence([name for name in names if parse_file_id(name) in self._own_file_ids])
+        except UnreadableObjectError as error:
+            raise TransientError(f"a new file was deleted before its commit: {error.message}") from None
         head = ExportedVersion(number, state_name, view.build, view.version, view.manifest)
         pins = {view.build: view.manifest.sequence}
         self._record.write(replace(record, head=head, pins=pins, pinned_at=self._clock()))
-        self.head, self._unpublished_commit = version, state.commit
+        self.head, self._head_commit, self._is_head_published = version, state.commit, False
+        self._own_file_ids.clear()
 
     def publish_head(self) -> None:
-        """Show the last committed version to readers, unless that is known to have been done."""
-        if self.head is None or self._unpublished_commit is None:
+        """Show the last committed version to readers, unless its log file exists and is intact."""
+        if self.head is None or (head := self._record.value.head) is None:
             return
         name = get_commit_name(self.head.number)
-        if (published := self._location.read_optional(name)) is None:
-            self._location.publish(name, self._unpublished_commit, self.create_file_id())
-        elif published != self._unpublished_commit:
-            raise ConfigError(
-                f"another writer has committed version {self.head.number} of {self._location.url}", RESET_HINT
-            )
-        self._unpublished_commit, head = None, self._record.value.head
-        assert head is not None
-        self._last_published = _Checkpoint(head.table_version, self._get_retention_time(), head.state_name)
+        if (published := self._location.read_optional(name)) != self._head_commit:
+            if published and is_other_commit(published, self._head_commit):
+                raise self._build_other_writer_error(self.head.number)
+            self._location.publish(name, self._head_commit, self.create_file_id())
+        if not self._is_head_published:
+            self._is_head_published = True
+            self._last_published = _Checkpoint(self.head.number, self._get_retention_time(), head.state_name)
+            if self._log_checksums:
+                self._log_checksums[name] = zlib.crc32(self._head_commit)
 
     def write_checkpoint_if_due(self) -> None:
         """Versions expire only up to a checkpoint, so a table that rarely changes also gets one by age."""
         head, last = self._record.value.head, self._checkpoints[-1] if self._checkpoints else None
-        assert head and self.head and self._unpublished_commit is None
+        assert head and self.head and self._is_head_published
         commit_count = head.table_version - last.number if last else _CHECKPOINT_INTERVAL
         is_last_expired = last and self._has_expired(last)
-        if commit_count >= (1 if is_last_expired else _CHECKPOINT_INTERVAL):
-            checkpoint, pointer = encode_checkpoint(self.head, self._read_tombstones(last))
-            self._location.publish(get_checkpoint_name(head.table_version), checkpoint, self.create_file_id())
-            self._location.publish(LAST_CHECKPOINT_NAME, pointer, self.create_file_id())
+        if commit_count >= (1 if is_last_expired else _CHECKPOINT_INTERVAL) or not self._is_log_intact():
+            if self._location.read_optional(get_commit_name(self._next_number)):
+                raise self._build_other_writer_error(self._next_number)
+            files = self._encode_checkpoint_files()
+            for name, data in files.items():
+                self._location.publish(name, data, self.create_file_id())
+            self._log_checksums = _compute_checksums(files)
+            if commit_count == 0:
+                return
             kept = self._checkpoints
             min_interval = self._retention_seconds / _COLLECTION_COUNT
             if len(kept) > 1 and 0 <= kept[-1].created_at - kept[-2].created_at < min_interval:
@@ -212,7 +248,15 @@ class TableLog:
         self._record.write(record)
         if self._has_other_writer(names):
             return
-        self.store.delete([name for name in names if is_uncommitted(record, name)])
+        now, seen = self._get_retention_time(), self._uncommitted_since
+        self._uncommitted_since = {n: seen.get(n, now) for n in names if is_uncommitted(record, n)}
+        self.store.delete(
+            [
+                name
+                for name, since in self._uncommitted_since.items()
+                if parse_file_id(name) in self._own_file_ids or now - since >= _UNCOMMITTED_GRACE_SECONDS
+            ]
+        )
         self.collect_garbage()
         if self._last_published and self._has_expired(self._last_published):
             self._delete_replaced_files(self._last_published, names)
@@ -222,10 +266,22 @@ class TableLog:
         matches = filter(None, map(_LOG_FILE_PATTERN.match, names))
         if any(int(match[1]) >= self._next_number for match in matches):
             return True
-        if self.head is None or self._unpublished_commit is None:
-            return False
-        published = self._location.read_optional(get_commit_name(self.head.number))
-        return published not in (None, self._unpublished_commit)
+        published = self._location.read_optional(get_commit_name(self.head.number)) if self.head else None
+        return published is not None and is_other_commit(published, self._head_commit)
+
+    def _build_other_writer_error(self, number: int) -> ConfigError:
+        return ConfigError(
+            f"another writer has committed version {number} of {self._location.url}", RESET_HINT
+        )
+
+    def _is_log_intact(self) -> bool:
+        return bool(self._log_checksums) and all(
+            zlib.crc32(self._location.read_optional(name) or b"") == checksum
+            for name, checksum in self._log_checksums.items()
+        )
+
+    def _check_existence(self, names: Sequence[str]) -> None:
+        map_concurrently(lambda name: self.store.get(name, 0, 1), names)
 
     def _delete_replaced_files(self, oldest: _Checkpoint, names: Sequence[str]) -> None:
         """Delete those of `names`, outside the log, that only the versions before `oldest` need."""
@@ -262,13 +318,27 @@ class TableLog:
     def _replace_table_id(self) -> None:
         self._record.write(self._record.value.switch_table(str(uuid4())))
 
-    def _read_tombstones(self, last: _Checkpoint | None) -> Iterator[pa.Table]:
-        """Yield those of the checkpoint `last` and of all later commits. A missing file has expired."""
-        if last and (checkpoint := self._location.read_optional(get_checkpoint_name(last.number))):
-            yield decode_checkpoint_tombstones(checkpoint)
+    def _encode_checkpoint_files(self) -> dict[str, bytes]:
+        """Return the checkpoint of `head` and its pointer, by name. An intact one is reproduced exactly."""
+        assert self.head is not None
+        checkpoint, pointer = encode_checkpoint(self.head, self._read_tombstones())
+        return {get_checkpoint_name(self.head.number): checkpoint, LAST_CHECKPOINT_NAME: pointer}
+
+    def _read_tombstones(self) -> Iterator[pa.Table]:
+        """Yield those of the last checkpoint and of all later commits.
+
+        A file may have expired or be damaged. No query needs its tombstones, and nor does garbage collection.
+        """
+        last = self._checkpoints[-1] if self._checkpoints else None
+        decoders: dict[str, Callable[[bytes], pa.Table]] = {}
+        if last:
+            decoders[get_checkpoint_name(last.number)] = decode_checkpoint_tombstones
         for number in range(last.number + 1 if last else 0, self._next_number):
-            if commit := self._location.read_optional(get_commit_name(number)):
-                yield decode_commit_tombstones(commit)
+            decoders[get_commit_name(number)] = decode_commit_tombstones
+        for name, decode in decoders.items():
+            if data := self._location.read_optional(name):
+                with suppress(OSError, pa.ArrowException):
+                    yield decode(data)
 
     def _read_state(self, name: str) -> _State:
         return read_header(self.store, name, _State)[0]
