@@ -6,10 +6,18 @@ from deltalake import DeltaTable
 
 from tests.rebuild.support import ObservedPipeline
 from tests.stored_formats.archive import append_rows, extract_archive, read_tables, wait_until_exact
-from tests.stored_formats.archive_states import STATES
+from tests.stored_formats.archive_format_2 import STATES as FORMAT_2_STATES
+from tests.stored_formats.archive_states import STATES as FORMAT_1_STATES
+
+ARCHIVE_NAMES = [
+    "format-1",
+    "format-2",
+    *(f"format-1-{state}" for state in FORMAT_1_STATES),
+    *(f"format-2-{state}" for state in FORMAT_2_STATES),
+]
 
 
-@pytest.mark.parametrize("name", ["format-1", "format-2", *(f"format-1-{state}" for state in STATES)])
+@pytest.mark.parametrize("name", ARCHIVE_NAMES)
 def test_archived_pipeline_resumes_without_a_reload(tmp_path, name):
     def append_to_tables():
         """New rates join stored orders, and new orders join stored rates."""
