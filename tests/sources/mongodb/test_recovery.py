@@ -198,14 +198,23 @@ def test_clone_with_writes_of_its_own_is_a_gap(tmp_path):
                 assert_gap_on_resume(replica, "different replica set")
 
 
-@pytest.mark.parametrize("has_post_images", [False, True])
-def test_log_behind_the_snapshot_history_recovers(database, caplog, has_post_images):
+@pytest.mark.parametrize(
+    ("has_post_images", "update", "expected_text", "needs_read"),
+    [
+        (False, {"$set": {"meta.a": 1}}, '{"a":1,"b":[0]}', True),
+        (True, {"$set": {"meta.a": 1}}, '{"a":1,"b":[0]}', True),
+        (True, {"$push": {"meta.b": 1}, "$unset": {"meta.a": 1}}, '{"b":[0,1]}', False),
+    ],
+)
+def test_log_behind_the_snapshot_history_recovers(
+    database, caplog, has_post_images, update, expected_text, needs_read
+):
     database.command("collMod", "shipments", changeStreamPreAndPostImages={"enabled": has_post_images})
-    database.shipments.insert_one({"_id": 0, "meta": {"a": 0}})
+    database.shipments.insert_one({"_id": 0, "meta": {"a": 0, "b": [0]}})
     admin = database.client.admin
     with build_replica(get_url(database), {"meta": "JSON"}) as replica:
         replica.backfill()
-        database.shipments.update_one({"_id": 0}, {"$set": {"meta.a": 1}})
+        database.shipments.update_one({"_id": 0}, update)
         database.shipments.insert_many({"_id": key} for key in range(1, 15_000))  # More than one reply.
         old_time = admin.command("ping")["operationTime"]
         admin.command("setParameter", minSnapshotHistoryWindowInSeconds=0)
@@ -219,10 +228,10 @@ def test_log_behind_the_snapshot_history_recovers(database, caplog, has_post_ima
                     )
         finally:
             admin.command("setParameter", minSnapshotHistoryWindowInSeconds=300)
-        assert replica.read_batch(0) == has_post_images
-        assert ("minSnapshotHistoryWindowInSeconds" in caplog.text) != has_post_images
+        assert replica.read_batch(0) != needs_read
+        assert ("minSnapshotHistoryWindowInSeconds" in caplog.text) == needs_read
         replica.catch_up()
-        assert get_rows(replica)["0"] == ('{"a":1}',)
+        assert get_rows(replica)["0"] == (expected_text,)
         assert len(get_rows(replica)) == len(read_snapshot(database.shipments, replica.checkpoint))
 
 

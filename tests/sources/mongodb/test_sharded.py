@@ -31,6 +31,7 @@ from tests.sources.mongodb.helpers import (
     read_snapshot,
     try_migration,
 )
+from tests.sources.mongodb.test_recovery import catch_up_with_retries
 from tests.waiting import wait_until
 
 COLUMNS = {"balance": "BIGINT", "meta": "JSON"}
@@ -360,6 +361,7 @@ def test_documented_privileges_suffice(tmp_path):
     privileges = [
         {"resource": {"cluster": True}, "actions": ["appendOplogNote", "inprog"]},
         {"resource": {"db": "config", "collection": "collections"}, "actions": ["find"]},
+        {"resource": {"db": "config", "collection": "chunks"}, "actions": ["find"]},
     ]
     with ShardedMongoCluster(tmp_path, 1) as cluster:
         with pymongo.MongoClient(cluster.url) as client:
@@ -399,6 +401,18 @@ def test_documented_privileges_suffice(tmp_path):
             stored_id = build_source(build_url("root")).fetch_identity([]).database_id
             identity = replica.source.fetch_identity([])
             assert stored_id and identity.matches_database_id(stored_id)
+
+            client.admin.command("revokePrivilegesFromRole", "crossfeed", privileges=privileges[-1:])
+            [warning] = replica.source.list_warnings()
+            assert 'collection: "chunks"' in warning
+            cluster.shards[0].kill()
+            cluster.shards[0].launch()
+            cluster.shards[0].wait_until_ready()
+            with pytest.raises(LogGapError, match=r"privilege to read config\.chunks"):
+                catch_up_with_retries(replica, is_open=False)
+            client.admin.command("grantPrivilegesToRole", "crossfeed", privileges=privileges[-1:])
+            assert replica.source.list_warnings() == []
+            catch_up_with_retries(replica, is_open=False)
             assert not identity.matches_database_id("database db of replica set rs0")
 
 

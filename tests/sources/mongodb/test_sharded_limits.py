@@ -283,6 +283,9 @@ def test_changes_on_a_config_server_that_becomes_a_shard_are_captured(tmp_path):
             running.backfill()
             stopped.session.close()
             client.admin.command("transitionFromDedicatedConfigServer")
+            catch_up_with_retries(running)
+            catch_up_with_retries(stopped, is_open=False)
+            stopped.session.close()
             client.admin.command("moveChunk", shipments.full_name, find={"_id": 0}, to="config")
             stopped.reopen()
             for key in (1, 2):
@@ -327,7 +330,6 @@ def test_restart_of_a_shard_after_an_unread_drop_of_the_database_is_a_gap(cluste
             catch_up_with_retries(replica, is_open=False)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a mongos reports no chunk migration")
 @pytest.mark.parametrize("is_before_position", [False, True])
 def test_restore_of_a_shard_that_loses_only_a_migrated_chunk_is_a_gap(
     cluster, client, tmp_path, monkeypatch, is_before_position
@@ -339,6 +341,10 @@ def test_restore_of_a_shard_that_loses_only_a_migrated_chunk_is_a_gap(
     with build_replica(get_url(shipments.database)) as replica:
         replica.backfill()
         back_up_shard(shard, tmp_path / "backup")
+        if (
+            is_before_position
+        ):  # The backup has restarted the shard, which would be a gap after the migration.
+            catch_up_with_retries(replica)
         client.admin.command("moveChunk", shipments.full_name, find={"_id": -1}, to="shard1")
         if is_before_position:
             catch_up_with_retries(replica)
@@ -346,3 +352,50 @@ def test_restore_of_a_shard_that_loses_only_a_migrated_chunk_is_a_gap(
         assert list(shipments.find()) == [{"_id": 1}]
         with pytest.raises(LogGapError):
             catch_up_with_retries(replica)
+
+
+def test_restore_is_a_gap_although_the_emptied_chunk_has_migrated_back(cluster, client, tmp_path):
+    shipments, shard = create_shipments(client, "returned"), cluster.shards[1]
+    shipments.insert_many([{"_id": -1}, {"_id": 1}])
+    with build_replica(get_url(shipments.database)) as replica:
+        replica.backfill()
+        replica.session.close()
+        back_up_shard(shard, tmp_path / "backup")
+        options = {"find": {"_id": -1}, "_waitForDelete": True}
+        client.admin.command("moveChunk", shipments.full_name, to="shard1", **options)
+        restore_shard(shard, tmp_path / "backup")
+        client.admin.command("moveChunk", shipments.full_name, to="shard0", **options)
+        assert list(shipments.find()) == [{"_id": 1}]
+        with pytest.raises(LogGapError, match="the chunk that migrated"):
+            catch_up_with_retries(replica, is_open=False)
+
+
+def test_restart_after_a_migration_before_the_position_is_no_gap(cluster, client):
+    shipments, shard = create_shipments(client, "arrived"), cluster.shards[1]
+    shipments.insert_many([{"_id": -1}, {"_id": 1}])
+    with build_replica(get_url(shipments.database)) as replica:
+        replica.backfill()
+        client.admin.command("moveChunk", shipments.full_name, find={"_id": -1}, to="shard1")
+        catch_up_with_retries(replica)
+        shard.kill()
+        shard.start()
+        catch_up_with_retries(replica, is_open=False)
+        assert len(get_rows(replica)) == 2
+
+
+def test_restore_of_a_shard_that_was_added_after_the_position_is_a_gap(tmp_path):
+    with ShardedMongoCluster(tmp_path, 2) as cluster, pymongo.MongoClient(cluster.url) as client:
+        client.admin.command("enableSharding", "added", primaryShard="shard0")
+        client.admin.command("shardCollection", "added.shipments", key={"_id": 1})
+        client.added.shipments.insert_one({"_id": 1})
+        with build_replica(get_url(client.added)) as replica:
+            replica.backfill()
+            token = msgspec.msgpack.decode(replica.checkpoint.resume_token)
+            del token["primary_ids_by_shard"]["shard1"]
+            token["shard_names"].remove("shard1")
+            replica.checkpoint = Checkpoint(replica.checkpoint.position, msgspec.msgpack.encode(token))
+            back_up_shard(cluster.shards[1], tmp_path / "backup")
+            client.admin.command("moveChunk", "added.shipments", find={"_id": 1}, to="shard1")
+            restore_shard(cluster.shards[1], tmp_path / "backup")
+            with pytest.raises(LogGapError, match="the chunk that migrated"):
+                catch_up_with_retries(replica, is_open=False)

@@ -195,39 +195,27 @@ def test_update_inside_a_field_with_an_empty_or_dotted_name_changes_no_column(da
         assert get_rows(replica) == dict.fromkeys(cases, (1, 2, 3, 4))
 
 
-@pytest.mark.parametrize(
-    ("has_post_images", "has_snapshots"),
-    [
-        (False, True),
-        (True, True),
-        pytest.param(
-            True,
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the server's post-image keeps the old order"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("names", ["ab", "12"])
+@pytest.mark.parametrize(("has_post_images", "has_snapshots"), [(False, True), (True, True), (True, False)])
 def test_json_column_has_the_field_order_of_a_pipeline_update(
-    database, monkeypatch, has_post_images, has_snapshots
+    database, monkeypatch, has_post_images, has_snapshots, names
 ):
     if not has_snapshots:
         expired_concern = pending_reads.build_snapshot_concern(1 << 32)
         monkeypatch.setattr(pending_reads, "build_snapshot_concern", lambda _: expired_concern)
     database.command("collMod", "shipments", changeStreamPreAndPostImages={"enabled": has_post_images})
     padding = {"padding": "x" * 200}
-    database.shipments.insert_one({"_id": 1, "meta": padding | {"a": 1, "b": 2}})
+    fields = dict(zip(names, (1, 2), strict=True))
+    database.shipments.insert_one({"_id": 1, "meta": padding | fields})
     with build_replica(get_url(database), build_columns(["meta"])) as replica:
         replica.backfill()
-        update = {"$replaceWith": {"$literal": {"_id": 1, "meta": padding | {"b": 2, "a": 1}}}}
+        update = {"$replaceWith": {"$literal": {"_id": 1, "meta": padding | dict(reversed(fields.items()))}}}
         database.shipments.update_one({}, [update])
         replica.catch_up()
         assert_exact(replica, database.shipments, ["meta"])
 
 
-def test_field_order_of_a_late_post_image_is_corrected_once_snapshots_exist(database, monkeypatch):
-    monkeypatch.setattr(pending_reads, "_DEFERRED_RETRY_SECONDS", 0)
+def test_field_order_of_a_late_post_image_is_right_after_a_reconnection(database, monkeypatch):
     database.command("collMod", "shipments", changeStreamPreAndPostImages={"enabled": True})
     padding, expired_concern = {"padding": "x" * 200}, pending_reads.build_snapshot_concern(1 << 32)
     database.shipments.insert_many({"_id": key, "meta": padding | {"a": 1, "b": 2}} for key in (1, 2))
@@ -239,5 +227,6 @@ def test_field_order_of_a_late_post_image_is_corrected_once_snapshots_exist(data
             database.shipments.update_many({}, [update])
             database.shipments.delete_one({"_id": 2})
             replica.catch_up()
+        replica.reopen()
         replica.catch_up()
         assert_exact(replica, database.shipments, ["meta"])

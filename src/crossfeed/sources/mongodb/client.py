@@ -334,7 +334,8 @@ class Client:
                 'In the admin database run: db.createRole({role: "crossfeed", privileges: [{resource: '
                 '{cluster: true}, actions: ["appendOplogNote", "inprog"]}, {resource: {db: "config", '
                 'collection: "collections"}, actions: ["find"]}, {resource: {db: "config", collection: '
-                '"version"}, actions: ["find"]}], roles: []}), and grant that role to the URL\'s user.',
+                '"chunks"}, actions: ["find"]}, {resource: {db: "config", collection: "version"}, actions: '
+                '["find"]}], roles: []}), and grant that role to the URL\'s user.',
             )
         if error.code == _UNAUTHORIZED:
             return ConfigError(

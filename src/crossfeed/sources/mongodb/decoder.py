@@ -33,7 +33,6 @@ class RowEvents:
         cluster_times: When each change was logged, which is later for a cross-shard transaction.
         moved_keys: The encoded `_id` of each `MOVE` that has unchanged columns.
         undetermined_keys: The encoded `_id` of each change whose event does not give the new values.
-        post_image_keys: The encoded `_id` of each change whose values are from a post-image.
         invalid_keys: The encoded `_id` of each change with a value that does not fit and has no error column.
         keys: The `_id` of each change.
     """
@@ -43,7 +42,6 @@ class RowEvents:
     cluster_times: NDArray[np.uint64]
     moved_keys: set[bytes]
     undetermined_keys: set[bytes]
-    post_image_keys: set[bytes]
     invalid_keys: set[bytes]
     keys: RawValues
 
@@ -73,7 +71,7 @@ def decode_events(
     layouts: Sequence[CollectionLayout], events: RawValues
 ) -> tuple[dict[str, RowEvents], list[DdlEvent]]:
     """Decode the output of `pipeline.build_pipeline(layouts)`. Row events are by table name."""
-    raw_times, commit_times, tables, descriptions, *payload = events.find_fields(list("tmcekduxpsn"))
+    raw_times, commit_times, tables, descriptions, *payload = events.find_fields(list("tmcekduxsn"))
     cluster_times = raw_times.read_fixed("<u8")
     times = raw_times.overlay(commit_times, commit_times.types == raw_bson.TIMESTAMP).read_fixed("<u8")
     row_indexes = tables.find_type(raw_bson.INT32)
@@ -97,7 +95,6 @@ def _decode_row_events(
     documents: RawValues,
     updates: RawValues,
     undetermined: RawValues,
-    post_image_flags: RawValues,
     old_shard_keys: RawValues,
     new_shard_keys: RawValues,
 ) -> RowEvents:
@@ -134,7 +131,6 @@ def _decode_row_events(
         cluster_times,
         {keys.get_encoded(index) for index in np.flatnonzero(is_move & is_partial).tolist()},
         {keys.get_encoded(index) for index in undetermined.find_type(raw_bson.BOOLEAN).tolist()},
-        {keys.get_encoded(index) for index in post_image_flags.find_type(raw_bson.BOOLEAN).tolist()},
         {keys.get_encoded(index) for indexes in invalid_indexes.values() for index in indexes},
         keys,
     )

@@ -32,7 +32,11 @@ from crossfeed.sources.mongodb.layout import CollectionLayout
 from crossfeed.sources.mongodb.pending_reads import PendingReads
 from crossfeed.sources.mongodb.pipeline import build_pipeline
 from crossfeed.sources.mongodb.raw_bson import RawValues
-from crossfeed.sources.mongodb.shard_continuity import check_shard_oplogs, list_changed_shards
+from crossfeed.sources.mongodb.shard_continuity import (
+    check_migrations,
+    check_shard_oplogs,
+    list_changed_shards,
+)
 from crossfeed.sources.mongodb.sharding import CommitBarrier
 from crossfeed.sources.mongodb.stream import ChangeStream
 
@@ -96,10 +100,7 @@ class LogReader:
         self._stream = ChangeStream(client, options, stages, self._stream_time)
         self._window = EventWindow(client, stages, history.event_counts) if client.is_sharded else None
         if self._window and (interval := history.continuity_interval):
-            stored_ids, primary_ids = history.shard_primary_ids, self._stream.shard_primary_ids
-            if shard_names := list_changed_shards(stored_ids, primary_ids):
-                check_shard_oplogs(client, shard_names, *interval)
-                self._window.check_log(options, interval[0])
+            self._check_shards(self._window, options, *interval)
 
     def close(self) -> None:
         self._stream.close()
@@ -117,6 +118,20 @@ class LogReader:
                 return batch
             if not has_backlog and not self._is_idle:
                 time.sleep(min(remaining, _POLL_INTERVAL_SECONDS))
+
+    def _check_shards(
+        self, window: EventWindow, options: dict[str, Any], start_time: int, end_time: int
+    ) -> None:
+        """Raise `LogGapError` unless `shard_continuity` rules out the restore of a shard."""
+        stored_ids = self._history.shard_primary_ids
+        if not (names := list_changed_shards(stored_ids, self._stream.shard_primary_ids)):
+            return
+        uuids = [state.uuid for state in self._history.collections.values() if state.uuid]
+        migration_time = check_migrations(self._client, names, uuids, start_time, end_time)
+        # An added shard has no entry in the interval, and no event that the checkpoint includes.
+        if names := [name for name in names if name in stored_ids or not stored_ids]:
+            check_shard_oplogs(self._client, names, max(start_time, migration_time), end_time)
+            window.check_log(options, start_time)
 
     def _fetch_events(self, wait_seconds: float) -> bool:
         """Buffer one reply. Return whether the next one should be requested at once."""

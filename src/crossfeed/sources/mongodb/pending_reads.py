@@ -4,13 +4,8 @@ Such a document is read at the cluster time of the next checkpoint, and upserted
 change. That makes its row exact at the checkpoint, whatever came before. `updateLookup` would not: it reads
 at an unknown later time. If the server has no such snapshot, `current_reads` takes over. Until that succeeds,
 the log yields no checkpoint, and after `_MAX_HOLD_SECONDS` it yields them with an error for that table.
-
-A post-image has the right values, but a field that a pipeline update has moved keeps its old index. The
-event equals that of a `$set`, so all such documents are read too. Without a snapshot their post-images stay,
-and the reads are *deferred* until the log is within the server's history again.
 """
 
-import itertools
 import logging
 import time
 from collections.abc import Collection, Mapping
@@ -32,12 +27,8 @@ from crossfeed.sources.mongodb.layout import CollectionLayout
 from crossfeed.sources.mongodb.lookups import split_requests
 
 _MAX_HOLD_SECONDS = 5.0
-_MAX_DEFERRED_KEY_COUNT = 1_000_000
-_DEFERRED_READ_KEY_COUNT = 1000
-_DEFERRED_RETRY_SECONDS = 10.0
 _HINT = (
-    "To avoid this, enable changeStreamPreAndPostImages on the collection or, unless it is capped, raise "
-    "minSnapshotHistoryWindowInSeconds."
+    "To avoid this, raise minSnapshotHistoryWindowInSeconds. It covers a capped collection from MongoDB 8.0."
 )
 _logger = logging.getLogger(__name__)
 
@@ -70,9 +61,6 @@ class PendingReads:
         # A document that has ceased to pass the predicate must be read too, to replace its row.
         self._layouts = {name: layout.remove_filter() for name, layout in layouts.items()}
         self._last_event_times: dict[str, dict[bytes, int]] = {name: {} for name in layouts}
-        self._post_image_times: dict[str, dict[bytes, int]] = {name: {} for name in layouts}
-        self._deferred_keys: dict[str, set[bytes]] = {name: set() for name in layouts}
-        self._deferred_until = dict.fromkeys(layouts, 0.0)
         self._last_table_times: dict[str, int] = {}
         self._current_reads: dict[str, CurrentReads] = {}
         self._unresolved_since: dict[str, float] = {}
@@ -86,7 +74,6 @@ class PendingReads:
             keys |= events.moved_keys  # The old key's row may be missing or newer.
         self._last_table_times[table_name] = last_time = int(events.cluster_times[-1])
         self._last_event_times[table_name].update(dict.fromkeys(keys, last_time))
-        self._post_image_times[table_name].update(dict.fromkeys(events.post_image_keys, last_time))
         if reads := self._current_reads.get(table_name):
             reads.add_events(events, keys)
 
@@ -96,7 +83,6 @@ class PendingReads:
             rows, is_exact = self._read_table(name, cluster_time, fetch_events)
             if rows:
                 result.upserts[name] = Changes.from_rows(rows)
-            self._post_image_times[name] = _select_later_keys(self._post_image_times[name], cluster_time)
             if is_exact:
                 self._last_event_times[name] = _select_later_keys(self._last_event_times[name], cluster_time)
                 self._unresolved_since.pop(name, None)
@@ -113,15 +99,11 @@ class PendingReads:
         self, name: str, cluster_time: int, fetch_events: FetchEvents
     ) -> tuple[pa.Table | None, bool]:
         """Return rows as of `cluster_time`, and whether the table needs no others."""
-        keys, deferred_keys = self._last_event_times[name], self._list_due_deferred_keys(name)
-        if not (all_keys := dict.fromkeys([*keys, *self._post_image_times[name], *deferred_keys])):
+        if not (keys := self._last_event_times[name]):
             return None, True
         try:
-            rows = self._read_rows(name, all_keys, build_snapshot_concern(cluster_time))
+            rows = self._read_rows(name, keys, build_snapshot_concern(cluster_time))
         except SnapshotUnavailableError as error:
-            self._defer_post_image_reads(name)
-            if not keys:
-                return None, True
             if reads := self._current_reads.get(name):
                 proven_rows = reads.take_rows(cluster_time, lambda: self.last_ddl_time, fetch_events)
                 return proven_rows, not reads.list_due_keys(cluster_time)
@@ -138,20 +120,10 @@ class PendingReads:
             )
             return None, False
         except DataError:
-            self._read_rows(name, all_keys, {"level": "majority"})  # Raises unless corrected since.
+            self._read_rows(name, keys, {"level": "majority"})  # Raises unless corrected since.
             return None, False
         self._current_reads.pop(name, None)
-        self._deferred_keys[name].difference_update(all_keys)
         return rows, True
-
-    def _defer_post_image_reads(self, name: str) -> None:
-        self._deferred_until[name] = time.monotonic() + _DEFERRED_RETRY_SECONDS
-        if len(self._deferred_keys[name]) < _MAX_DEFERRED_KEY_COUNT:
-            self._deferred_keys[name].update(self._post_image_times[name])
-
-    def _list_due_deferred_keys(self, name: str) -> list[bytes]:
-        is_due = time.monotonic() >= self._deferred_until[name]
-        return list(itertools.islice(self._deferred_keys[name], _DEFERRED_READ_KEY_COUNT)) if is_due else []
 
     def _read_rows(self, table_name: str, keys: Collection[bytes], read_concern: dict[str, Any]) -> pa.Table:
         layout = self._layouts[table_name]

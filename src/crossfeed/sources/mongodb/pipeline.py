@@ -3,7 +3,7 @@
 Every output event has the resume token `_id` and the cluster time `t`. A row event also has the table's
 index `c`, the document's `_id` as `k`, and at most one of these; with none, it is a delete:
 
-- `d`: the whole document's needed fields. `p` is set too if they are from an update's post-image.
+- `d`: the whole document's needed fields.
 - `u`: for each assigned or removed `PathNode`, its index in `CollectionLayout.nodes` and its new value.
 - `x`: the event does not determine the new values.
 
@@ -16,6 +16,9 @@ An update is a list of disjoint paths that it assigns, removes or truncates. A c
 changes only if the list has its path or an ancestor, which gives the new value, or a descendant. A value
 with descendants fits only a JSON column, so only those need `x`. The exception is a field whose name
 contains a dot: its path reads like a nested one, `disambiguatedPaths` reports it, and it also gives `x`.
+
+A post-image replaces `x`, unless the update assigns a field inside a JSON column. A pipeline update logs a
+moved field like an assigned one, and its post-image has that field at the old index.
 """
 
 from collections.abc import Sequence
@@ -34,7 +37,8 @@ UNKNOWN_SHARD_KEY_OPERATION = "unknownShardKey"
 _UPDATED = "$updateDescription.updatedFields"
 _REMOVED = "$updateDescription.removedFields"
 _TRUNCATED = "$updateDescription.truncatedArrays"
-_DISAMBIGUATED = "$updateDescription.disambiguatedPaths"
+_UPDATED_PATHS = {"$map": {"input": {"$objectToArray": _UPDATED}, "in": "$$this.k"}}
+_DISAMBIGUATED_ITEMS = {"$objectToArray": {"$ifNull": ["$updateDescription.disambiguatedPaths", {}]}}
 _IGNORED_OPERATIONS = ["createIndexes", "dropIndexes", "modify"]
 
 
@@ -127,7 +131,8 @@ def _is_shard_key_unknown(shard_key: ShardKey) -> Expression:
 def _build_row_event(layout: CollectionLayout, header: dict[str, Any]) -> Expression:
     complete = header | {"d": _select_children("$fullDocument", layout.root)}
     assignments = {str(index): _build_assignment(node) for index, node in enumerate(layout.nodes)}
-    undetermined = {"$cond": [_is_document("$fullDocument"), complete | {"p": True}, header | {"x": True}]}
+    is_usable = {"$and": [_is_document("$fullDocument"), {"$not": _may_move_field(layout.json_paths)}]}
+    undetermined = {"$cond": [is_usable, complete, header | {"x": True}]}
     is_undetermined = _is_undetermined([node.path for node in layout.nodes], layout.json_paths)
     update = {"$cond": [is_undetermined, undetermined, header | {"u": assignments}]}
     branches = [
@@ -154,18 +159,31 @@ def _is_undetermined(paths: Sequence[str], compound_paths: Sequence[str]) -> Exp
         {"$in": ["$$this.k", list(paths)]},
         {"$ne": [{"$size": "$$this.v"}, {"$size": {"$split": ["$$this.k", "."]}}]},
     ]
-    conditions = [
-        _build_any({"$objectToArray": {"$ifNull": [_DISAMBIGUATED, {}]}}, {"$and": has_dotted_name})
-    ]
+    conditions = [_build_any(_DISAMBIGUATED_ITEMS, {"$and": has_dotted_name})]
     if compound_paths:
         changed_paths = [
-            {"$map": {"input": {"$objectToArray": _UPDATED}, "in": "$$this.k"}},
+            _UPDATED_PATHS,
             _REMOVED,
             {"$map": {"input": _TRUNCATED, "in": {"$concat": ["$$this.field", "."]}}},
         ]
-        is_below = [{"$eq": [{"$indexOfBytes": ["$$this", f"{path}."]}, 0]} for path in compound_paths]
-        conditions.append(_build_any({"$concatArrays": changed_paths}, {"$or": is_below}))
+        conditions.append(_build_any({"$concatArrays": changed_paths}, _is_below(compound_paths)))
     return {"$or": conditions}
+
+
+def _may_move_field(json_paths: Sequence[str]) -> Expression:
+    """Detect an assignment below `json_paths` to anything but an array element.
+
+    `disambiguatedPaths` lists each path in which a number is a field name.
+    """
+    is_field = [
+        {"$not": {"$regexMatch": {"input": "$$this", "regex": r"\.[0-9]+\z"}}},
+        {"$in": ["$$this", {"$map": {"input": _DISAMBIGUATED_ITEMS, "as": "item", "in": "$$item.k"}}]},
+    ]
+    return _build_any(_UPDATED_PATHS, {"$and": [_is_below(json_paths), {"$or": is_field}]})
+
+
+def _is_below(paths: Sequence[str]) -> Expression:
+    return {"$or": [{"$eq": [{"$indexOfBytes": ["$$this", f"{path}."]}, 0]} for path in paths]}
 
 
 def _select_needed(value: Expression, node: PathNode) -> Expression:

@@ -14,15 +14,25 @@ A mongos shows no oplog, and its events do not name their shards. But `explain` 
 end of each oplog, and reports for each shard the entries that it examined and the events that it returned.
 An event in the interval proves fact 1. So does a scan from the interval's start that examines more entries
 than a later scan from its end. Writes between the two scans can prevent that proof, but cannot fake it.
+
+A migrated chunk's documents have no events, so fact 2 does not cover them. `config.chunks` has the time of
+each migration's commit, which follows the recipient's copy. The entry of fact 1 must not precede that time.
+No entry can prove a migration after the interval, because a restored shard's new entries follow it too.
 """
 
 from collections.abc import Collection, Mapping
 from typing import Any, NamedTuple
 
-from crossfeed.model.errors import LogGapError
+from bson.binary import UUID_SUBTYPE, Binary
+
+from crossfeed.model.errors import ConfigError, LogGapError
 from crossfeed.sources.mongodb.client import Client, CommandTimeoutError, format_cluster_time, to_timestamp
 
 INTERVAL_DURATION = 5 << 32
+CHUNKS_GRANT_HINT = (
+    'In the admin database run: db.grantPrivilegesToRole("crossfeed", [{resource: {db: "config", '
+    'collection: "chunks"}, actions: ["find"]}])'
+)
 _ATTEMPT_COUNT = 3
 _SCAN_TIMEOUT_MS = 600_000
 _NO_EVENTS = {"ns.coll": "$"}  # No collection has this name.
@@ -34,9 +44,55 @@ class _OplogScan(NamedTuple):
 
 
 def list_changed_shards(stored_ids: Mapping[str, str], primary_ids: Mapping[str, str]) -> list[str]:
-    """Return the shards whose primary may differ from that in `stored_ids`, without the added ones."""
-    names = stored_ids or primary_ids
+    """Return the shards whose primary may differ from that in `stored_ids`, including the added ones."""
+    names = stored_ids.keys() | primary_ids.keys()
     return [name for name in names if not stored_ids.get(name) or stored_ids[name] != primary_ids.get(name)]
+
+
+def check_migrations(
+    client: Client, shard_names: Collection[str], uuids: Collection[bytes], start_time: int, end_time: int
+) -> int:
+    """Return the time of the last migration since `start_time` that may involve `shard_names`, or 0.
+
+    `uuids` are the captured collections. Raises `LogGapError` if that time is after `end_time`.
+    """
+    try:
+        migration_time = fetch_last_migration_time(client, shard_names, uuids, start_time)
+    except ConfigError:
+        raise LogGapError(
+            f"{client.label}: shard {min(shard_names)!r} has a new primary, and without the privilege to "
+            "read config.chunks, the loss of a migrated chunk in a restore cannot be ruled out",
+            CHUNKS_GRANT_HINT,
+        ) from None
+    if migration_time > end_time:
+        raise LogGapError(
+            f"{client.label}: shard {min(shard_names)!r} has a new primary, and a restore may have lost the "
+            f"chunk that migrated at {format_cluster_time(migration_time)}, after the stored position"
+        )
+    return migration_time
+
+
+def fetch_last_migration_time(
+    client: Client, shard_names: Collection[str], uuids: Collection[bytes], start_time: int
+) -> int:
+    """A chunk may have left `shard_names` again, and the server trims its `history` of owners."""
+    command = {
+        "find": "chunks",
+        "filter": {
+            "uuid": {"$in": [Binary(uuid, UUID_SUBTYPE) for uuid in uuids]},
+            "onCurrentShardSince": {"$gte": to_timestamp(start_time)},
+            "$or": [
+                {"history.shard": {"$in": list(shard_names)}},
+                {"history.validAfter": {"$not": {"$lt": to_timestamp(start_time)}}},
+            ],
+        },
+        "projection": {"onCurrentShardSince": 1},
+        "sort": {"onCurrentShardSince": -1},
+        "limit": 1,
+        "readConcern": {"level": "majority", "afterClusterTime": to_timestamp(client.fetch_head())},
+    }
+    times = [chunk["onCurrentShardSince"] for chunk in client.read_documents(command, "config")]
+    return times[0].time << 32 | times[0].inc if times else 0
 
 
 def check_shard_oplogs(client: Client, shard_names: Collection[str], start_time: int, end_time: int) -> None:

@@ -41,6 +41,7 @@ from crossfeed.sources.mongodb.log import LogReader
 from crossfeed.sources.mongodb.lookups import look_up_rows, read_page
 from crossfeed.sources.mongodb.profile import fetch_history_seconds, profile_collection
 from crossfeed.sources.mongodb.raw_bson import compile_kernels
+from crossfeed.sources.mongodb.shard_continuity import CHUNKS_GRANT_HINT, fetch_last_migration_time
 from crossfeed.sources.mongodb.sharding import (
     fetch_cluster_id,
     fetch_shard_keys,
@@ -103,6 +104,19 @@ class MongoSource(Source[MongoConfig]):
                 with problems.collect():
                     list_committing_transactions(client)
             problems.raise_errors()
+
+    def list_warnings(self) -> list[str]:
+        with Client(self.context) as client:
+            if not client.is_sharded:
+                return []
+            try:
+                fetch_last_migration_time(client, [], [], 0)
+            except ConfigError:
+                return [
+                    "the user may not read config.chunks, so every added shard and every restart or "
+                    f"election of a shard causes a repair. {CHUNKS_GRANT_HINT}"
+                ]
+        return []
 
     def open_session(self, request: SessionRequest) -> SourceSession:
         with ExitStack() as on_error:
