@@ -63,12 +63,17 @@ class PostgresConfig(BaseSourceConfig):
             on if capture cannot run in the source's network (journal/postgres-log-filters.md).
         capture_is_local: Capture runs in the server's network, so the bytes between the two are not billed.
         catch_up_parallelism: The server processes that may decode a backlog at once. 0 always streams.
+        allow_partitions_without_primary_key: Accepts a partitioned table whose only key is REPLICA IDENTITY
+            USING INDEX. It is off because a new partition inherits no identity, so the publication fails its
+            updates. Turn it on if the transaction that creates a partition always sets its identity
+            (journal/bugs/postgres/partition-without-a-replica-identity.md).
     """
 
     type: Literal["postgres"]
     filter_publication: bool = False
     capture_is_local: bool = False
     catch_up_parallelism: int = Field(default=4, ge=0, le=16)
+    allow_partitions_without_primary_key: bool = False
     tables: dict[str, PostgresTableConfig] = {}
 
 

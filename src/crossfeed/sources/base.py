@@ -394,6 +394,13 @@ class Source(ABC, Generic[ConfigT]):
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
         """Raise `ConfigError` with the exact fix if `tables` cannot be captured. Changes nothing."""
 
+    def check_log_access(self) -> None:
+        """Open the log as a session would, if `check_prerequisites` does not. Changes nothing."""
+
+    def list_warnings(self) -> list[str]:
+        """Return the risks in the server's settings that do not prevent capture, each with its fix."""
+        return []
+
     def check_new_log(self, tables: Sequence[TableSchema]) -> None:
         """Like `check_prerequisites`, but allow the problems that a session reports as `table_errors`."""
         self.check_prerequisites(tables)
@@ -433,7 +440,7 @@ class Source(ABC, Generic[ConfigT]):
         return self.list_shards_with_logs()
 
     def list_server_urls(self) -> list[str]:
-        """Return the URL, or one for each server if it is ambiguous because several accept writes."""
+        """Return a URL for each of this URL's servers that may hold the log, including unreachable ones."""
         return [self.context.url]
 
     def drop(self, keeps_other_databases: bool = False) -> None:
@@ -441,3 +448,6 @@ class Source(ABC, Generic[ConfigT]):
 
         With `keeps_other_databases`, what has a server-wide name stays unless it is in the URL's database.
         """
+
+    def drop_inactive_log(self) -> None:
+        """Like `drop` for the URL's database, but raise `TransientError` while a process reads the log."""

@@ -12,7 +12,7 @@ from typing import Any
 import psycopg
 from psycopg import generators, pq
 from psycopg.abc import Params, PQGen, Query
-from psycopg.conninfo import conninfo_attempts, conninfo_to_dict, make_conninfo
+from psycopg.conninfo import conninfo_attempts, conninfo_to_dict
 
 from crossfeed.model.errors import (
     ConfigError,
@@ -23,6 +23,7 @@ from crossfeed.model.errors import (
     TransientError,
 )
 from crossfeed.sources.base import ShardContext
+from crossfeed.sources.postgres import pooler
 from crossfeed.sources.rate_limit import ThrottledError, retry_throttled
 
 RESPONSE_TIMEOUT_SECONDS = 10
@@ -44,7 +45,10 @@ SELECT pg_catalog.set_config('search_path', pg_catalog.concat_ws(',', 'pg_catalo
 SELECT set_config(name, '0', false) FROM pg_settings
 WHERE name IN ('transaction_timeout', 'idle_session_timeout')
 """
-_SERVER_QUERY = "SELECT extract(epoch FROM pg_postmaster_start_time()), pg_is_in_recovery()"
+_SERVER_QUERY = f"""
+SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time()), pg_catalog.pg_is_in_recovery(),
+    pg_catalog.pg_backend_pid(), pg_catalog.current_setting('{pooler.TOKEN_SETTING}', true)
+"""
 _ADDRESS_KEYS = ("host", "hostaddr", "port")
 _RECEIVED_BYTE_COUNT = struct.Struct("128xQ")  # tcpi_bytes_received in Linux's struct tcp_info.
 _CONNECTION_LIMIT_PATTERN = (
@@ -67,6 +71,10 @@ class Connection(psycopg.Connection[tuple[Any, ...]]):
 
     context: ShardContext
     cancelled: threading.Event
+    server_start_time: object
+    is_standby: bool
+    server_pid: int
+    startup_token: str | None
     timeout: float = RESPONSE_TIMEOUT_SECONDS
     last_request_time = 0.0
     _recorded_byte_count = 0
@@ -180,7 +188,29 @@ class Connection(psycopg.Connection[tuple[Any, ...]]):
 
 
 def open_connection(context: ShardContext, cancelled: threading.Event, **overrides: Any) -> Connection:
-    """Connect to the shard's primary server. `overrides` are libpq parameters."""
+    """Connect to the shard's primary server, but not through a pooler. `overrides` are libpq parameters."""
+    connection = _identify_session(_connect(context, cancelled, overrides))
+    if connection.server_pid != connection.info.backend_pid:
+        token, options = pooler.add_token(connection.info.options)
+        connection.close()
+        connection = _identify_session(_connect(context, cancelled, overrides | {"options": options}))
+        if connection.startup_token != token:
+            connection.close()
+            raise pooler.build_pooler_error(context.label)
+    return connection
+
+
+def _identify_session(connection: Connection) -> Connection:
+    try:
+        [row] = connection.query(_SERVER_QUERY)
+    except BaseException:
+        connection.close()
+        raise
+    connection.server_start_time, connection.is_standby, connection.server_pid, connection.startup_token = row
+    return connection
+
+
+def _connect(context: ShardContext, cancelled: threading.Event, overrides: dict[str, Any]) -> Connection:
     defaults = {
         "connect_timeout": RESPONSE_TIMEOUT_SECONDS,
         "application_name": "crossfeed",
@@ -197,6 +227,8 @@ def open_connection(context: ShardContext, cancelled: threading.Event, **overrid
         message = f"{context.label}: cannot connect to PostgreSQL: {cause}"
         if re.search(_CONNECTION_LIMIT_PATTERN, cause):
             raise ThrottledError(message) from None
+        if re.search(pooler.REFUSED_PARAMETER_PATTERN, cause):
+            raise pooler.build_pooler_error(context.label) from None
         for pattern, hint in _CONNECTION_HINTS.items():
             if re.search(pattern, cause):
                 raise ConfigError(message, hint) from None
@@ -222,9 +254,8 @@ def probe_server(
 ) -> tuple[object, dict[str, str]]:
     """Return the start time of a new connection's server, or None for a standby, and its address."""
     with closing(open_connection(context, cancelled, **overrides)) as connection:
-        [(start_time, is_standby)] = connection.query(_SERVER_QUERY)
         address = {key: str(getattr(connection.info, key)) for key in _ADDRESS_KEYS}
-    return None if is_standby else start_time, address
+    return None if connection.is_standby else connection.server_start_time, address
 
 
 def _probe_hosts(
@@ -244,15 +275,6 @@ def _probe_hosts(
             with suppress(CrossfeedError, psycopg.Error):
                 probe_host(connect_timeout=OTHER_HOST_TIMEOUT_SECONDS, **address)
     return addresses, list(primaries.values())
-
-
-def split_ambiguous_url(context: ShardContext) -> list[str]:
-    """Return a connection string for each primary if the URL leads to several, and otherwise the URL."""
-    if not has_several_hosts(context):
-        return [context.url]
-    with translate_errors(context):
-        _, primaries = retry_throttled(lambda: _probe_hosts(context, threading.Event()))
-    return [make_conninfo(context.url, **item) for item in primaries] if len(primaries) > 1 else [context.url]
 
 
 def _sort_hosts(context: ShardContext, cancelled: threading.Event) -> dict[str, str]:
@@ -385,7 +407,7 @@ class ConnectionPool:
                 "Upgrade the server to PostgreSQL 14 or later.",
             )
         # During a failover the URL can lead to two primaries, and an LSN of one says nothing about the other.
-        [(start_time, _)] = connection.query(_SERVER_QUERY)
+        start_time = connection.server_start_time
         with self._lock:
             self.server_start_time = self.server_start_time or start_time
         if start_time != self.server_start_time:

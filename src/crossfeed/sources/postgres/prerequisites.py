@@ -51,6 +51,17 @@ def check_prerequisites(connection: Connection, catalog: Catalog, tables: Sequen
     problems.raise_errors()
 
 
+def list_warnings(connection: Connection) -> list[str]:
+    """Implement `Source.list_warnings`."""
+    warnings = []
+    if connection.query("SHOW max_slot_wal_keep_size") == [("-1",)]:
+        warnings.append(
+            "max_slot_wal_keep_size is -1, so the slot's WAL can fill the server's disk while Crossfeed is "
+            "stopped. Set it to what the disk can hold. Past that, the views are repaired."
+        )
+    return warnings
+
+
 def check_server_and_columns(connection: Connection, catalog: Catalog, tables: Sequence[TableSchema]) -> None:
     """Like `check_prerequisites`, without the privileges on `tables`."""
     _find_problems(connection, catalog, tables)[0].raise_errors()

@@ -15,6 +15,7 @@ from crossfeed.sources.postgres.connection import (
 )
 from crossfeed.sources.postgres.copy_stream import MAX_BYTES_PER_CALL, CopyStream
 from crossfeed.sources.postgres.names import get_object_name
+from crossfeed.sources.postgres.slot import identify_log, is_slot_active
 from crossfeed.sources.postgres.synchronous_standby import check_standby_names
 from crossfeed.sources.postgres.transactions import format_lsn
 
@@ -36,6 +37,16 @@ def connect_replication(pool: ConnectionPool) -> Connection:
         connection.close()
         raise
     return connection
+
+
+def check_replication_connection(connection: Connection) -> None:
+    """Connect as capture will, unless it has. That may have taken the last of `max_wal_senders`."""
+    if not is_slot_active(connection):
+        with (
+            contextlib.closing(ConnectionPool(connection.context)) as pool,
+            contextlib.closing(connect_replication(pool)) as sender,
+        ):
+            identify_log(sender)
 
 
 class ReplicationStream:
@@ -69,7 +80,7 @@ class ReplicationStream:
         self._read_interval = (
             _READ_INTERVAL_SECONDS if connection.info.hostaddr else _UNIX_READ_INTERVAL_SECONDS
         )
-        self.sender_pid = connection.info.backend_pid
+        self.sender_pid = connection.server_pid
         self._acknowledged_lsn = 0
         self._lock = threading.Lock()
         threading.Thread(target=self._send_status_periodically, name="postgres-status", daemon=True).start()

@@ -114,6 +114,12 @@ def build_divergence_error(label: str, lsn: int) -> LogGapError:
     )
 
 
+def is_slot_active(connection: Connection) -> bool:
+    """Return whether a server process holds the slot in this database."""
+    parameters = [get_object_name(connection.context), True]
+    return bool(connection.query(f"SELECT 1 {_SLOT_SELECTION} AND active", parameters))
+
+
 def release_slot(connection: Connection, keeps_other_databases: bool = False) -> None:
     """End the server process that holds the slot, and wait until the slot is inactive."""
     deadline = time.monotonic() + RESPONSE_TIMEOUT_SECONDS

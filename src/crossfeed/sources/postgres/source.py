@@ -4,24 +4,27 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 
 from crossfeed.config.sources import PostgresConfig
+from crossfeed.model.errors import TransientError
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, SessionRequest, Source, SourceSession
 from crossfeed.sources.identity import SourceIdentity
 from crossfeed.sources.postgres.catalog import fetch_catalog
 from crossfeed.sources.postgres.checksums import PostgresChecksums
-from crossfeed.sources.postgres.connection import Connection, ConnectionPool, split_ambiguous_url
+from crossfeed.sources.postgres.connection import Connection, ConnectionPool
 from crossfeed.sources.postgres.copy_stream import compile_receive_kernel
 from crossfeed.sources.postgres.deferred_tables import DeferredTables
 from crossfeed.sources.postgres.held_snapshots import HistoryLimits
+from crossfeed.sources.postgres.hosts import list_server_urls
 from crossfeed.sources.postgres.kernels import compile_kernels
 from crossfeed.sources.postgres.names import get_object_name
-from crossfeed.sources.postgres.prerequisites import check_prerequisites
+from crossfeed.sources.postgres.prerequisites import check_prerequisites, list_warnings
 from crossfeed.sources.postgres.profile import profile_table
 from crossfeed.sources.postgres.publication import drop_publication
+from crossfeed.sources.postgres.replication import check_replication_connection
 from crossfeed.sources.postgres.results import compile_result_kernel
 from crossfeed.sources.postgres.session import PostgresSession
-from crossfeed.sources.postgres.slot import drop_slot
+from crossfeed.sources.postgres.slot import drop_slot, is_slot_active
 from crossfeed.sources.postgres.tables import describe_table
 from crossfeed.sources.postgres.transactions import fetch_head_lsn
 
@@ -59,6 +62,14 @@ class PostgresSource(Source[PostgresConfig]):
             catalog = fetch_catalog(connection, [table.name for table in tables]).catalog
             check_prerequisites(connection, catalog, tables)
 
+    def check_log_access(self) -> None:
+        with self._connect() as connection:
+            check_replication_connection(connection)
+
+    def list_warnings(self) -> list[str]:
+        with self._connect() as connection:
+            return list_warnings(connection)
+
     def check_new_log(self, tables: Sequence[TableSchema]) -> None:
         with self._connect() as connection:
             catalog = fetch_catalog(connection, [table.name for table in tables]).catalog
@@ -92,12 +103,18 @@ class PostgresSource(Source[PostgresConfig]):
         return self._list_shards(f"{_SLOT_NAMES_QUERY} UNION SELECT pubname FROM pg_publication")
 
     def list_server_urls(self) -> list[str]:
-        return split_ambiguous_url(self.context)
+        return list_server_urls(self.context)
 
     def drop(self, keeps_other_databases: bool = False) -> None:
         with self._connect() as connection:
             drop_slot(connection, keeps_other_databases)
             drop_publication(connection)
+
+    def drop_inactive_log(self) -> None:
+        with self._connect() as connection:
+            if is_slot_active(connection):
+                raise TransientError(f"replication slot {get_object_name(self.context)} is in use")
+        self.drop(keeps_other_databases=True)
 
     def _list_shards(self, names_query: str) -> list[int]:
         prefix = get_object_name(self.context).rpartition("_")[0]

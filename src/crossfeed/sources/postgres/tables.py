@@ -110,6 +110,16 @@ def check_table(connection: Connection, catalog: Catalog, name: str) -> CatalogT
             "does not inherit REPLICA IDENTITY FULL, so publishing would fail its updates and deletes",
             f"Run: ALTER TABLE {quote_table_name(name)} ADD PRIMARY KEY (...); or read each partition.",
         )
+    if table.root.kind == "p" and not (
+        table.root.primary_key or connection.context.config.allow_partitions_without_primary_key
+    ):
+        raise ConfigError(
+            f"{prefix} is partitioned and has no primary key. A new partition does not inherit REPLICA "
+            "IDENTITY USING INDEX, so publishing would fail its updates and deletes",
+            f"Run: ALTER TABLE {quote_table_name(name)} ADD PRIMARY KEY "
+            f"({', '.join(map(quote_identifier, key))}); or, if the transaction that creates a partition "
+            "always sets its replica identity, set allow_partitions_without_primary_key = true.",
+        )
     if not key and (unidentified := [leaf for leaf in table.leaves if not table.can_identify_rows(leaf)]):
         raise ConfigError(
             f"{prefix} has no primary key, or only a deferrable one",
