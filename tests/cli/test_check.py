@@ -1,6 +1,8 @@
 import re
 
-from crossfeed.testbed.servers import EtcdCluster, MinioServer
+import psycopg
+
+from crossfeed.testbed.servers import EtcdCluster, MinioServer, PostgresServer
 from crossfeed.testbed.servers.ports import PortReservation
 from tests.cli.support import (
     execute_sql,
@@ -114,3 +116,18 @@ def test_check_finds_what_run_refuses_at_its_start(tmp_path, create_database):
     for expected in ("lacks the objects", "has left the file", "is not an address", "Problems found: 3"):
         assert expected in output
     assert not (tmp_path / "empty").exists()
+
+
+def test_check_opens_a_replication_connection_and_warns_of_unlimited_wal(tmp_path):
+    with PostgresServer(tmp_path / "postgres", {"max_wal_senders": 1}) as server:
+        execute_sql(server.url, "CREATE TABLE orders (id int PRIMARY KEY, amount int)")
+        config_path = write_config(tmp_path, {"erp": server.url}, ORDERS_VIEW)
+        with psycopg.connect(server.url, replication="database"):
+            result = run_command("check", config_path)
+        assert (result.returncode, "max_wal_senders" in result.stdout) == (2, True)
+        with ObservedPipeline(config_path, worker_count=1) as pipeline:  # Its capture has the only sender.
+            pipeline.wait_for_status("totals", "fresh")
+            assert "Warning: max_slot_wal_keep_size is -1" in pipeline.run_command("check")
+            execute_sql(server.url, "ALTER SYSTEM SET max_slot_wal_keep_size = '1GB'")
+            execute_sql(server.url, "SELECT pg_reload_conf()")
+            pipeline.wait_for(lambda: "Warning" not in pipeline.run_command("check"))

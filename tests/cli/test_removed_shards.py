@@ -69,7 +69,6 @@ def test_release_of_a_database_keeps_the_slot_of_its_successor_on_that_server(tm
     assert "administrator command" not in pipeline.log_path.read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/sec-6-abandoned-slots.md")
 def test_slot_is_released_after_a_url_is_replaced_while_stopped(tmp_path, create_database):
     first_url = create_database()
     with PostgresServer(tmp_path / "other") as other:
@@ -80,6 +79,7 @@ def test_slot_is_released_after_a_url_is_replaced_while_stopped(tmp_path, create
                 pipeline.wait_for(
                     lambda total=expected_sum: pipeline.query("SELECT sum(id) FROM ids") == [(total,)]
                 )
+                pipeline.wait_for(lambda url=url: url == first_url or not list_replication_objects(first_url))
     assert list_replication_objects(first_url) == []
 
 
@@ -189,6 +189,29 @@ def test_writable_host_is_released_once_it_has_left_the_url(tmp_path, keeps_orig
                 execute_sql(kept.url, "INSERT INTO orders VALUES (7)")
                 pipeline.wait_for(lambda: pipeline.query("SELECT id FROM ids") == [(7,)])
                 assert pipeline.read_generations("ids", "east") == [1 if keeps_original else 2]
+
+
+def test_host_that_is_down_when_it_leaves_the_url_is_released_once_it_is_back(tmp_path):
+    def write_url(url):
+        return write_config(tmp_path, {"east": url}, {"ids": "SELECT id FROM east.orders"})
+
+    with PostgresServer(tmp_path / "original") as original, Database(original.url) as database:
+        database.execute("CREATE TABLE orders (id int PRIMARY KEY)")
+        with create_standby(database, tmp_path / "standby") as standby:
+            url = original.url.replace(f":{original.port}", f":{original.port},127.0.0.1:{standby.port}")
+            with ObservedPipeline(write_url(url), worker_count=1) as pipeline:
+                pipeline.wait_for_status("ids", "fresh")
+                pipeline.wait_for(lambda: list_replication_objects(standby.url))
+                original.stop()
+                execute_sql(standby.url, "SELECT pg_promote()")
+                write_url(standby.url)
+                assert pipeline.reload()
+                execute_sql(standby.url, "INSERT INTO orders VALUES (7)")
+                pipeline.wait_for(lambda: pipeline.query("SELECT id FROM ids") == [(7,)])
+                pipeline.wait_for(lambda: "may still hold" in pipeline.log_path.read_text())
+                original.start()
+                pipeline.wait_for(lambda: not list_replication_objects(original.url))
+                assert len(list_replication_objects(standby.url)) == 2
 
 
 def test_publication_of_a_moved_shard_is_dropped_after_an_interrupted_drop(create_database):

@@ -38,7 +38,7 @@ def other_source(monkeypatch):
     """What another shard's URL leads to: by default, another server."""
     source = Mock(context=SimpleNamespace(url="b"))
     source.fetch_identity.return_value = SourceIdentity(frozenset(["clone"]), "id")
-    monkeypatch.setattr("crossfeed.cluster.capture.identity._create_source_at", lambda *arguments: source)
+    monkeypatch.setattr("crossfeed.cluster.capture.identity.create_source_at", lambda *arguments: source)
     return source
 
 
@@ -65,7 +65,7 @@ def create_records(metadata):
         ),
         pytest.param("a", create_source("ba", 1, ""), True, id="inserted before in a store without slots"),
         pytest.param("ab", create_source("aB", 1, ""), False, id="only this shard's URL is edited"),
-        pytest.param("ab", create_source("AB", 1, "id"), False, id="the database has no other shard's slot"),
+        pytest.param("ab", create_source("AB", 1, "id"), True, id="the database has no other shard's slot"),
         pytest.param("a", create_source("ab", 1, "id", [0]), False, id="clone with a copy of the slot"),
         pytest.param("a", create_source("ba", 1, "id"), False, id="each node has a local URL for its shard"),
     ],
@@ -90,7 +90,6 @@ def test_new_log_waits_until_the_previous_reader_has_abandoned_its_own(tmp_path,
     [
         pytest.param("lb", "", "al", id="first start"),
         pytest.param("lb", "al", "al", id="gap"),
-        pytest.param("lb", "al", "aL", id="edited"),
         pytest.param("lb", "ab", "ab", id="gap, and only the other node has a local URL"),
         pytest.param(["l", UNKNOWN_URL], "", "al", id="appended, and the other file lacks it"),
     ],
@@ -138,16 +137,12 @@ def test_edited_url_of_another_shards_restarted_server_is_refused(tmp_path, othe
     with pytest.raises(TransientError, match="same"):
         verify_identity(source, [], own, metadata)
     other_source.fetch_identity.side_effect = TransientError("unreachable")
-    assert verify_identity(create_source("aA", 1, database_id), [], own, metadata) == database_id
-
-
-UNIDENTIFIED_SERVER = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="without a slot, nothing identifies a restarted server"
-)
+    with pytest.raises(TransientError, match="shard 0"):
+        verify_identity(create_source("aA", 1, database_id), [], own, metadata)
 
 
 @pytest.mark.parametrize("other_urls", ["ab", "xy"], ids=["same file", "no common URL"])
-@pytest.mark.parametrize("database_id", ["id", pytest.param("", marks=UNIDENTIFIED_SERVER)])
+@pytest.mark.parametrize("database_id", ["id", ""])
 def test_edited_url_of_an_unreachable_shards_restarted_server_is_refused(
     tmp_path, other_source, database_id, other_urls
 ):
@@ -159,6 +154,45 @@ def test_edited_url_of_an_unreachable_shards_restarted_server_is_refused(
     other_source.fetch_identity.side_effect = TransientError("unreachable")
     with pytest.raises(TransientError, match="shard 0"):
         verify_identity(create_source("aA", 1, database_id, [0] if database_id else []), [], own, metadata)
+
+
+@pytest.mark.parametrize("database_id", ["", "id"])
+@pytest.mark.parametrize("event", [None, "same server", "restart after the answer", "answer after the query"])
+def test_new_log_at_an_edited_url_waits_for_a_comparison_by_the_other_capture(tmp_path, database_id, event):
+    def verify(shard, location, before_reply=lambda: None):
+        """Each node has a local URL for its own shard."""
+
+        def fetch_identity(*arguments):
+            before_reply()
+            return SourceIdentity(frozenset([location]), database_id)
+
+        source = create_source(("lb", "aL")[shard], shard, database_id)
+        source.fetch_identity = fetch_identity
+        return verify_identity(source, [], records[shard], metadata)
+
+    metadata = SqliteMetadataStore(tmp_path / "metadata")
+    records = create_records(metadata)
+    for shard, urls in enumerate(("lb", "al")):
+        record_session(create_source(urls, shard, database_id), records[shard])
+    records[0].write(
+        replace(records[0].value, checkpoint=Checkpoint(Position(1, 1)), locations=frozenset("a"))
+    )
+    with pytest.raises(TransientError, match="waits until the capture of that shard"):
+        verify(1, "b")
+    if event == "same server":
+        for shard in (0, 1):
+            with pytest.raises(TransientError, match="same data"):
+                verify(shard, "b")
+    elif event == "answer after the query":  # The server may have restarted between the two.
+        with pytest.raises(TransientError, match="waits"):
+            verify(1, "b", lambda: verify(0, "restarted"))
+    else:
+        assert verify(0, "a") == database_id
+        if event == "restart after the answer":
+            with pytest.raises(TransientError, match="waits"):
+                verify(1, "restarted")
+        else:
+            assert verify(1, "b") == database_id
 
 
 @pytest.mark.parametrize(

@@ -11,6 +11,8 @@ from pathlib import Path
 
 from crossfeed.cli.explain import describe_origin, read_catalog, resolve_definition
 from crossfeed.cli.status import fetch_status
+from crossfeed.cluster.capture.previous_logs import PreviousLogs
+from crossfeed.cluster.capture.url_files import UrlFiles
 from crossfeed.cluster.catalog import check_removed_shards
 from crossfeed.cluster.network import Network
 from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
@@ -57,6 +59,7 @@ class CheckResult:
     detail: str = ""
     errors: list[CrossfeedError] = field(default_factory=list)
     is_skipped: bool = False
+    warnings: list[str] = field(default_factory=list)
 
     @property
     def is_unreachable(self) -> bool:
@@ -113,6 +116,8 @@ def print_results(results: Sequence[CheckResult]) -> int:
         for hint in dict.fromkeys(error.hint for error in result.errors):
             lines = [error.message for error in result.errors if error.hint == hint]
             print(textwrap.indent("\n".join([*lines, f"Fix: {hint}"] if hint else lines), " " * 10))
+        for warning in result.warnings:
+            print(textwrap.indent(f"Warning: {warning}", " " * 10))
     problem_count = sum(len(result.errors) for result in results)
     print(f"\nProblems found: {problem_count}" if problem_count else "\nNo problems found.")
     return CONFIG_ERROR_EXIT_CODE if problem_count else 0
@@ -265,6 +270,12 @@ class _SourceChecker:
         # A statement that creates the pipeline's objects in the source must name all tables.
         result.errors = [error for error in result.errors if self._pipeline_id not in (error.hint or "")]
         self._check_tables(shard_id, tables)
+        if not result.errors:
+            with result.collect_error():
+                source = self._sources.create_source(shard_id)
+                files = UrlFiles(self._config.local_directory, self._pipeline_id, shard_id)
+                result.warnings = source.list_warnings() + PreviousLogs(files, source).describe_urls(source)
+                source.check_log_access()
 
     def _check_tables(self, shard_id: ShardId, tables: Sequence[TableSchema]) -> None:
         result = self._shard_results[shard_id]

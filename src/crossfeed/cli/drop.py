@@ -16,7 +16,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from crossfeed.cluster.capture.identity import create_previous_source, drop_logs
+from crossfeed.cluster.capture.previous_logs import PreviousLogs
 from crossfeed.cluster.capture.retention import abandon_log
+from crossfeed.cluster.capture.url_files import UrlFiles
 from crossfeed.cluster.damaged_builds import DAMAGED_BUILDS_KEY
 from crossfeed.cluster.lease import LEASE_DURATION
 from crossfeed.cluster.source_catalog import SourceCatalog
@@ -151,6 +153,8 @@ def _try_drop_lost_pipelines(
         _raise_release_failures(failures)
         for shard_id in abandoned_ids:
             _print_abandoned_shard(pipeline_id, shard_id)
+        for shard_id in shard_ids:
+            UrlFiles(config.local_directory, pipeline_id, shard_id).delete_all()
         _delete_objects(config, pipeline_id)
         print(f"Dropped pipeline {pipeline_id}.")
         has_dropped = True
@@ -220,6 +224,7 @@ def _release_shards(
     for shard_id in shard_ids:
         source = config.sources.get(shard_id.source)
         record = read_record(storage.metadata, shard_id.key, CaptureRecord)
+        url_files = UrlFiles(config.local_directory, storage.pipeline_id, shard_id)
         try:
             if _is_abandoned(config, sources, shard_id, abandoned_sources):
                 _print_abandoned_shard(storage.pipeline_id, shard_id)
@@ -229,6 +234,8 @@ def _release_shards(
                 connector.drop()
                 if record and (previous := create_previous_source(connector, record)):
                     previous.drop()
+                if messages := PreviousLogs(url_files, connector).release_all(connector):
+                    raise TransientError("\n  ".join(messages))
             elif record and record.checkpoint:
                 raise ConfigError(
                     f"source {shard_id.source!r} shard {shard_id.shard} was captured, but is no longer in "
@@ -239,6 +246,7 @@ def _release_shards(
                 failures.append(error.message)
                 continue
             _print_abandoned_shard(storage.pipeline_id, shard_id)
+        url_files.delete_all()
         _clear_capture_record(storage, shard_id)
     _raise_release_failures(failures)
 

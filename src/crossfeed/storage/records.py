@@ -418,6 +418,8 @@ class CaptureRecord(msgspec.Struct, frozen=True):
         database_id: The `SourceIdentity.database_id` of the last session that opened.
         url_digest: Of that session's URL, without its credentials.
         url_digests: Short ones of the URLs of all shards, in the last session that reached a checkpoint.
+        awaited_shards: Their captures must compare their servers with `locations` before a new log starts.
+        compared_locations: Those of the shards that awaited this one before `locations` were fetched.
         unknown_lag_cause: See `Cursor`.
     """
 
@@ -438,6 +440,8 @@ class CaptureRecord(msgspec.Struct, frozen=True):
     url_digest: str = ""
     url_digests: tuple[int, ...] = ()
     unknown_lag_cause: str = ""
+    awaited_shards: frozenset[int] = frozenset()
+    compared_locations: frozenset[str] = frozenset()
 
     def find_backfill(self, build: int, table_name: str, repair_number: int = 0) -> Backfill | None:
         return next((item for item in self.backfills if item.matches(build, table_name, repair_number)), None)

@@ -10,24 +10,26 @@ A capture whose database may now be another's abandons its log before it replace
 then wait for its repair, and cannot publish the other shard's copy of the rows beside its own. Locations
 change when a server restarts, so a new log also waits for a shard whose URL or slot shows that it was here.
 In a store without slots, it waits for every shard that may have been: one that lacks the same edit of URLs.
+After an edit of its own URL, it waits for a comparison with every shard that may have the same database.
 """
 
 import hashlib
 import itertools
 import logging
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 
-import msgspec
 from msgspec.structs import replace
 
+from crossfeed.cluster.capture.location_requests import find_requested_locations, read_other_records
 from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, LogGapError, TransientError
 from crossfeed.sources.base import Source
 from crossfeed.sources.identity import SourceIdentity, check_distinct_shards, check_shard_identities
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord, read_record
-from crossfeed.storage.records import CAPTURE_RECORD_PREFIX, CaptureRecord, ShardId
+from crossfeed.storage.records import CaptureRecord, ShardId
 
 _CREDENTIALS_PATTERN = re.compile(
     r"(?<=://).*@|(?:password|secret)\w*\s*=\s*(?:'[^']*'|[^&\s]*)", re.IGNORECASE
@@ -46,9 +48,10 @@ def verify_identity(
     context, stored = source.context, record.value
     if stored.checkpoint and find_previous_url(source, stored):
         raise LogGapError(f"the previous URL of {context.label} now belongs to another shard")
+    earlier_records = read_other_records(source, metadata)  # Requests and answers must precede the query.
     is_same_type = stored.source_type == context.config.type
     identity = source.fetch_identity(table_names, stored.checkpoint if is_same_type else None)
-    if stored.url_digest == _digest_url(context.url) and not identity.matches_database_id(stored.database_id):
+    if stored.url_digest == digest_url(context.url) and not identity.matches_database_id(stored.database_id):
         raise TransientError(
             f"{context.label}: the URL leads to {identity.database_id or 'a cluster'}, but the views hold "
             f"the rows of {stored.database_id}",
@@ -59,20 +62,36 @@ def verify_identity(
         is_same_database = identity.database_id and identity.database_id == stored.database_id
         has_moved = stored.locations and stored.locations.isdisjoint(identity.locations)
         is_first_start = not stored.url_digest
-        has_new_server = is_first_start or (has_moved and stored.url_digest != _digest_url(context.url))
+        has_new_server = is_first_start or (has_moved and stored.url_digest != digest_url(context.url))
         if has_new_server and identity.possible_locations:
             _check_possible_replicas(source, identity, table_names, is_first_start)
         if has_moved and not is_same_database and is_url_edited(context.url, stored):
             raise LogGapError(f"the edited URL of {context.label} leads to another database")
-        if stored.locations != identity.locations:
-            record.write(replace(stored, locations=identity.locations))
-        _check_other_shards(source, identity, stored, metadata)
+    if len(context.config.urls) > 1 or source.has_replication_slots:
+        compared_locations = find_requested_locations(source, earlier_records)
+        _write_if_changed(
+            record, replace(stored, locations=identity.locations, compared_locations=compared_locations)
+        )
+    awaited_shards = _check_other_shards(source, identity, stored, earlier_records, metadata)
+    if awaited_shards:
+        _write_if_changed(record, replace(record.value, awaited_shards=frozenset(awaited_shards)))
+        raise TransientError(
+            f"the edited URL of {context.label} may lead to the server of shard {awaited_shards[0]}, which "
+            "this capture cannot query, and waits until the capture of that shard has compared the two",
+            f"Check the URL, and run the capture and the server of shard {awaited_shards[0]}.",
+        )
     return identity.database_id
 
 
 def store_database_id(source: Source, database_id: str, record: OwnedRecord[CaptureRecord]) -> None:
     """Call once a session has opened, since until then the previous database's log can still continue."""
-    value = replace(record.value, database_id=database_id, url_digest=_digest_url(source.context.url))
+    digest = digest_url(source.context.url)
+    _write_if_changed(
+        record, replace(record.value, database_id=database_id, url_digest=digest, awaited_shards=frozenset())
+    )
+
+
+def _write_if_changed(record: OwnedRecord[CaptureRecord], value: CaptureRecord) -> None:
     if value != record.value:
         record.write(value)
 
@@ -84,7 +103,7 @@ def is_url_edited(url: str, record: CaptureRecord) -> bool:
 
 def matches_last_url(url: str, record: CaptureRecord) -> bool:
     """Return whether `url` can be that of the last session in `record`, even if its log is abandoned."""
-    return record.url_digest in ("", _digest_url(url))
+    return record.url_digest in ("", digest_url(url))
 
 
 def is_other_server(previous: Source, current: Source) -> bool:
@@ -92,7 +111,7 @@ def is_other_server(previous: Source, current: Source) -> bool:
 
     A restart also changes the locations, so those of `previous` are read before and after the others.
     """
-    if _digest_url(previous.context.url) == _digest_url(current.context.url):
+    if digest_url(previous.context.url) == digest_url(current.context.url):
         return False
     before, other, after = (source.fetch_identity([]).locations for source in (previous, current, previous))
     return before == after and before.isdisjoint(other)
@@ -101,20 +120,13 @@ def is_other_server(previous: Source, current: Source) -> bool:
 def compute_url_digests(source: Source) -> tuple[int, ...]:
     """Return the `CaptureRecord.url_digests` of a session of `source`. A store with slots needs none."""
     urls = () if source.has_replication_slots else source.context.config.urls
-    return tuple(int(_digest_url(url)[:8], 16) for url in urls)
+    return tuple(int(digest_url(url)[:8], 16) for url in urls)
 
 
 def create_previous_source(source: Source, record: CaptureRecord) -> Source | None:
     """Return `source` with the URL of its last session, if that has moved to another shard."""
     url = find_previous_url(source, record)
-    return None if url is None else _create_source_at(source, source.context.shard, url)
-
-
-def list_previous_servers(previous: Source, current: Source) -> list[Source]:
-    """Return a source for each server of `previous`, unless its URL only has outdated credentials."""
-    if _digest_url(previous.context.url) == _digest_url(current.context.url):
-        return [previous]
-    return [_create_source_at(previous, previous.context.shard, url) for url in previous.list_server_urls()]
+    return None if url is None else create_source_at(source, source.context.shard, url)
 
 
 def drop_logs(source: Source, is_obsolete: Callable[[ShardId], bool]) -> None:
@@ -125,7 +137,7 @@ def drop_logs(source: Source, is_obsolete: Callable[[ShardId], bool]) -> None:
 def _drop_shards(source: Source, shards: Sequence[int], is_obsolete: Callable[[ShardId], bool]) -> None:
     for shard in shards:
         if is_obsolete(ShardId(source.context.source_name, shard)):
-            _create_source_at(source, shard, source.context.url).drop(keeps_other_databases=True)
+            create_source_at(source, shard, source.context.url).drop(keeps_other_databases=True)
 
 
 def drop_logs_of_moved_shards(source: Source, database_id: str, metadata: MetadataStore) -> None:
@@ -141,10 +153,10 @@ def drop_logs_of_moved_shards(source: Source, database_id: str, metadata: Metada
             return True
         # A clone has the same `database_id`, so the server at the URL of that log is compared.
         urls, shard = source.context.config.urls, shard_id.shard
-        if shard >= len(urls) or other.url_digest != _digest_url(urls[shard]) or not other.locations:
+        if shard >= len(urls) or other.url_digest != digest_url(urls[shard]) or not other.locations:
             return False
         try:
-            return is_other_server(_create_source_at(source, shard, urls[shard]), source)
+            return is_other_server(create_source_at(source, shard, urls[shard]), source)
         except CrossfeedError as error:
             _logger.warning("%s keeps the replication slot of shard %d: %s", database_id, shard, error)
             return False
@@ -156,7 +168,7 @@ def drop_logs_of_moved_shards(source: Source, database_id: str, metadata: Metada
         _logger.warning("%s may still hold the replication slot of another shard: %s", database_id, error)
 
 
-def _create_source_at(source: Source, shard: int, url: str) -> Source:
+def create_source_at(source: Source, shard: int, url: str) -> Source:
     context = source.context
     config = context.config.model_copy(update={"urls": [url] * max(len(context.config.urls), shard + 1)})
     return create_source(context.source_name, shard, config, context.pipeline_id, context.meter)
@@ -164,8 +176,8 @@ def _create_source_at(source: Source, shard: int, url: str) -> Source:
 
 def find_previous_url(source: Source, record: CaptureRecord) -> str | None:
     """Return the URL of the last session in `record`, if only other shards of `source` have it now."""
-    urls_by_digest = {_digest_url(url): url for url in source.context.config.urls}
-    del urls_by_digest[_digest_url(source.context.url)]
+    urls_by_digest = {digest_url(url): url for url in source.context.config.urls}
+    del urls_by_digest[digest_url(source.context.url)]
     return urls_by_digest.get(record.url_digest)
 
 
@@ -182,7 +194,7 @@ def _check_possible_replicas(
         if shard == source.context.shard:
             return identity
         try:
-            return _create_source_at(source, shard, url).fetch_identity(table_names)
+            return create_source_at(source, shard, url).fetch_identity(table_names)
         except CrossfeedError as error:
             if not is_first_start:
                 raise
@@ -199,15 +211,21 @@ def _check_possible_replicas(
 
 
 def _check_other_shards(
-    source: Source, identity: SourceIdentity, record: CaptureRecord, metadata: MetadataStore
-) -> None:
+    source: Source,
+    identity: SourceIdentity,
+    record: CaptureRecord,
+    earlier_records: Mapping[int, CaptureRecord],
+    metadata: MetadataStore,
+) -> list[int]:
+    """Return the shards whose captures must compare their servers with `identity` before a new log starts."""
+
     def is_previous_reader(shard: int, other: CaptureRecord) -> bool:
         if other.database_id != identity.database_id:
             return False
         if _lacks_url_edit(source, record, shard, other):
             return True
         # In the files of two nodes, the same URL can lead to different databases.
-        has_taken_url = other.url_digest == _digest_url(source.context.url) and record.url_digest not in (
+        has_taken_url = other.url_digest == digest_url(source.context.url) and record.url_digest not in (
             "",
             other.url_digest,
         )
@@ -215,42 +233,36 @@ def _check_other_shards(
             has_taken_url or shard in source.list_shards_with_logs()
         )
 
-    def fetch_locations(shard: int, other: CaptureRecord) -> frozenset[str]:
-        """The stored locations may predate a restart, so an edited URL is compared with the server too."""
+    def fetch_locations(shard: int, other: CaptureRecord) -> frozenset[str] | None:
+        """Return the present locations of the log in `other`, if this process can query its server."""
         url = source.context.config.urls[shard]
-        is_edited = not matches_last_url(source.context.url, record)
-        is_current = other.checkpoint and other.url_digest == _digest_url(url)
-        if is_edited and is_current and other.database_id == identity.database_id:
-            try:
-                return other.locations | _create_source_at(source, shard, url).fetch_identity([]).locations
-            except CrossfeedError as error:
-                # An unreachable shard stops only a new log in a database that has its slot.
-                if record.checkpoint is None and shard in source.list_shards_with_logs():
-                    raise TransientError(
-                        f"the edited URL of {source.context.label} leads to a database with the replication "
-                        f"slot of shard {shard}, whose server cannot be compared with it: {error.message}",
-                        "Correct the URL. If it leads to a clone of that server, make the URL of shard "
-                        f"{shard} reachable, or drop the clone's copy of the slot.",
-                    ) from None
-        return other.locations
+        if other.url_digest == digest_url(url):
+            with suppress(CrossfeedError):
+                return create_source_at(source, shard, url).fetch_identity([]).locations
+        return None
 
-    name, own_shard = source.context.source_name, source.context.shard
-    entries = metadata.get_prefix(f"{CAPTURE_RECORD_PREFIX}{name}/")
-    for shard in range(len(source.context.config.urls)):
-        if shard != own_shard and (entry := entries.get(ShardId(name, shard).key)):
-            other = msgspec.msgpack.decode(entry.value, type=CaptureRecord)
-            try:
-                check_distinct_shards(
-                    name, {own_shard: identity.locations, shard: fetch_locations(shard, other)}
-                )
-            except ConfigError as error:
-                raise TransientError(error.message, error.hint) from None
-            if record.checkpoint is None and is_previous_reader(shard, other):
-                raise TransientError(
-                    f"{source.context.label} may have the previous database of shard {shard}, whose capture "
-                    "has not yet adopted its new URL",
-                    "Run that capture with the same file.",
-                )
+    name, own_shard, awaited_shards = source.context.source_name, source.context.shard, []
+    is_edited = not matches_last_url(source.context.url, record)
+    for shard, other in read_other_records(source, metadata).items():
+        locations = other.locations
+        if is_edited and other.checkpoint and other.database_id == identity.database_id:
+            present_locations = fetch_locations(shard, other)  # The stored ones may predate a restart.
+            locations |= present_locations or frozenset()
+            earlier = earlier_records.get(shard)
+            is_compared = earlier is not None and identity.locations <= earlier.compared_locations
+            if record.checkpoint is None and present_locations is None and not is_compared:
+                awaited_shards.append(shard)
+        try:
+            check_distinct_shards(name, {own_shard: identity.locations, shard: locations})
+        except ConfigError as error:
+            raise TransientError(error.message, error.hint) from None
+        if record.checkpoint is None and is_previous_reader(shard, other):
+            raise TransientError(
+                f"{source.context.label} may have the previous database of shard {shard}, whose capture "
+                "has not yet adopted its new URL",
+                "Run that capture with the same file.",
+            )
+    return awaited_shards
 
 
 def _lacks_url_edit(source: Source, record: CaptureRecord, shard: int, other: CaptureRecord) -> bool:
@@ -265,5 +277,6 @@ def _lacks_url_edit(source: Source, record: CaptureRecord, shard: int, other: Ca
     return any(other_digest == previous != current for other_digest, previous, current in versions)
 
 
-def _digest_url(url: str) -> str:
+def digest_url(url: str) -> str:
+    """Return a digest of `url` without its credentials."""
     return hashlib.sha256(_CREDENTIALS_PATTERN.sub("", url).encode()).hexdigest()[:16]

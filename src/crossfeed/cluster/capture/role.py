@@ -15,17 +15,16 @@ from crossfeed.cluster.capture.backfill import BackfillError
 from crossfeed.cluster.capture.counters import CaptureTotals
 from crossfeed.cluster.capture.heads import HeadService
 from crossfeed.cluster.capture.identity import (
-    create_previous_source,
     drop_logs_of_moved_shards,
     find_previous_url,
-    is_other_server,
     is_url_edited,
-    list_previous_servers,
     matches_last_url,
     store_database_id,
     verify_identity,
 )
+from crossfeed.cluster.capture.location_requests import find_requested_locations, read_other_records
 from crossfeed.cluster.capture.lookups import LookupService
+from crossfeed.cluster.capture.previous_logs import PreviousLogs
 from crossfeed.cluster.capture.repair_groups import RepairGroups
 from crossfeed.cluster.capture.retention import (
     BackfillRequest,
@@ -37,6 +36,7 @@ from crossfeed.cluster.capture.retention import (
 )
 from crossfeed.cluster.capture.session import CaptureSession, UnreadableStateError
 from crossfeed.cluster.capture.suspensions import Suspensions
+from crossfeed.cluster.capture.url_files import StoredUrl, UrlFiles
 from crossfeed.cluster.catalog import find_reconfigured_mirrors
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.health import measure_source_delay
@@ -71,7 +71,6 @@ from crossfeed.storage.temporary_files import translate_full_disk
 
 _TRANSIENT_RETRY_DELAY = 0.5
 _PERMANENT_RETRY_DELAY = 10.0
-_RELEASE_RETRY_DELAY = 2.0
 _HANDOVER_TIMEOUT = 10.0
 _UNREADABLE_STATE_TIMEOUT = 15.0
 _RESENT_HEADER_COUNT = 32
@@ -79,6 +78,7 @@ _MAX_HEALTHY_LAG = 1.5
 _CATALOG_POLL_INTERVAL = 1.0
 _WAIT_POLL_INTERVAL = 1.0
 _GARBAGE_COLLECTION_INTERVAL = 5.0
+_LOCATION_REQUEST_POLL_INTERVAL = 5.0
 _GAP_BACKOFF_DELAYS = (2.0, 600.0)
 """Between new logs whose repairs do not finish. One that finishes ends the delay."""
 _logger = logging.getLogger(__name__)
@@ -140,7 +140,10 @@ class _ActiveCapture:
             item for item in earlier_configs if matches_last_url(_get_url(item, shard_id), self._record.value)
         ]
         self._config = self._seen_config = matching[-1] if matching else node.config
-        self._source = self._last_opened_source = self._create_source()
+        self._source = self._create_source()
+        url_files = UrlFiles(node.config.local_directory, node.storage.pipeline_id, shard_id)
+        self._previous_logs = PreviousLogs(url_files, self._source)
+        self._requested_locations: frozenset[str] = frozenset()
         self._view_follower = ViewFollower(node.storage.metadata, shard_id, request_views)
         self._views = self._view_follower.views
 
@@ -259,6 +262,9 @@ class _ActiveCapture:
                 interval = self._config.get_segment_interval(changes_per_second)
                 self._reset_backoff_if_repaired()
                 self._suspensions.observe_changes(session.changed_at)
+                if not self._requested_locations <= self._record.value.compared_locations:
+                    self._requested_locations = frozenset()
+                    return  # `verify_identity` answers the request.
                 if views is not self._views:
                     views = self._views
                     if self._follow_config(views):
@@ -290,6 +296,7 @@ class _ActiveCapture:
         names = [table.name for table in tables]
         database_id = verify_identity(self._source, names, self._record, self._node.storage.metadata)
         drop_logs_of_moved_shards(self._source, database_id, self._node.storage.metadata)
+        self._previous_logs.register_url(self._source, self._record.value)
         session = CaptureSession(
             self._source,
             store,
@@ -304,52 +311,13 @@ class _ActiveCapture:
         )
         self._lookups.session, self._state_unreadable_since = session, None
         try:
-            self._release_previous_database(database_id)
-            store_database_id(self._source, database_id, self._record)
-            yield session
+            with self._previous_logs.release_during_session(self._source, database_id, self._record.value):
+                store_database_id(self._source, database_id, self._record)
+                yield session
         finally:
             session.close()
             self._lookups.session = None
             self._source.context.waits.clear()
-
-    def _release_previous_database(self, database_id: str) -> None:
-        """Once a session has opened in another database, nothing reads the previous one's log."""
-
-        def is_obsolete() -> bool:
-            """A later URL may lead to the previous database again."""
-            return self._has_stopped.is_set() or self._source.context.config.urls != urls
-
-        def drop_log(source: Source) -> None:
-            errors = RepeatedErrorLog(f"{previous_id} may still hold this pipeline's replication slot")
-            while not is_obsolete():
-                try:
-                    for server in list_previous_servers(source, self._source):
-                        # The previous URL may lead to the new database.
-                        if previous_id == database_id and not is_other_server(server, self._source):
-                            continue
-                        if server.fetch_identity([]).database_id == previous_id and not is_obsolete():
-                            server.drop(keeps_other_databases=True)
-                    return
-                except CrossfeedError as error:
-                    errors.set_error(str(error))
-                    if not (moved and isinstance(error, TransientError)):
-                        return
-                time.sleep(_RELEASE_RETRY_DELAY)
-
-        urls, previous_id = self._source.context.config.urls, self._record.value.database_id
-        moved = create_previous_source(self._source, self._record.value)
-        previous = moved or self._last_opened_source
-        is_other_database = previous_id not in ("", database_id)
-        may_be_clone = previous.has_replication_slots and previous_id == database_id and not moved
-        if previous.context.url != self._source.context.url and (is_other_database or may_be_clone):
-            threading.Thread(target=drop_log, args=(previous,), daemon=True).start()
-        elif is_other_database and previous.has_replication_slots:
-            _logger.warning(
-                "the URL of %s is not known any more. Drop its slot and publication named crossfeed_%s_*",
-                previous_id,
-                self._node.storage.pipeline_id,
-            )
-        self._last_opened_source = self._source
 
     def _get_tables(self, views: ViewSnapshot) -> list[TableSchema]:
         if definition := self._find_conflict(self._config, views):
@@ -402,6 +370,7 @@ class _ActiveCapture:
         )
         self._record.write(record)
         self._source.drop()
+        self._previous_logs.release_all(self._source)
         self._record.write(abandon_log(record, "no view read the source for a time"))
         _logger.info("no view reads %s, so its log has been released", self._source.context.label)
 
@@ -458,10 +427,14 @@ class _ActiveCapture:
     def _maintain_periodically(self) -> None:
         """Follow the catalog and delete garbage, without delaying the log."""
         storage, scale = self._node.storage, self._node.config.polling_scale
-        collected_at, collected_state = 0.0, None
+        collected_at, collected_state, polled_at = 0.0, None, 0.0
         while not self._has_stopped.wait(_CATALOG_POLL_INTERVAL * scale):
             try:
                 self._views = self._view_follower.refresh_views()
+                if time.monotonic() - polled_at >= _LOCATION_REQUEST_POLL_INTERVAL * scale:
+                    other_records = read_other_records(self._source, storage.metadata)
+                    self._requested_locations = find_requested_locations(self._source, other_records)
+                    polled_at = time.monotonic()
                 record = self._record.value
                 state = (
                     record.writer,
@@ -509,6 +482,10 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
         if _has_shard(config, shard_id):
             url = _get_url(config, shard_id)
             earlier_configs = [*(item for item in earlier_configs if _get_url(item, shard_id) != url), config]
+            source = create_source(*shard_id, config.sources[shard_id.source], node.storage.pipeline_id)
+            if source.has_replication_slots:
+                url_files = UrlFiles(config.local_directory, node.storage.pipeline_id, shard_id)
+                url_files.write_url(StoredUrl(url), "configured")
 
     watcher.handle_change = remember_config
     remember_config(watcher.config)
