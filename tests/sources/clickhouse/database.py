@@ -27,6 +27,13 @@ class Database:
             f"INSERT INTO {name} SELECT number, 0, if(number % 3, 'north', NULL) FROM numbers({row_count})",
         )
 
+    def create_joined_tables(self, rates_engine, zones_engine=None):
+        """Create `constant`, `rates` and `zones`, each with the key 0."""
+        self.create_rates(1, name="constant")
+        for name, engine in (("rates", rates_engine), ("zones", zones_engine or rates_engine)):
+            self.declared_tables[name] = {"primary_key": ["id"]}
+            self.execute(f"CREATE TABLE {name} ENGINE {engine} AS SELECT * FROM constant")
+
     def create_source(self, poll_interval_seconds=0.001):
         config = ClickHouseConfig(
             type="clickhouse",

@@ -8,6 +8,7 @@ from crossfeed.model.cell_errors import CellError
 from crossfeed.model.errors import DataError
 from crossfeed.model.predicates import Comparison
 from crossfeed.model.types import normalize_type
+from crossfeed.sources.clickhouse.diff import TableDiff
 from crossfeed.sources.clickhouse.session import ClickHouseSession
 from tests.sources.checksum_checks import assert_nothing_is_fetched, read_table
 from tests.sources.replica import Replica, describe_with_errors
@@ -93,10 +94,15 @@ def test_backfill_and_poll_decode_identically(database):
 
 
 def test_combined_diff_decodes_like_a_backfill(database, monkeypatch):
-    def read_all_tables(session, poll):
-        return session._read_group(list(session._tables), poll)
+    """The separate reads find no change, so every change comes from an `AlignmentQuery`."""
+    read_changes = ClickHouseSession._read_changes
 
-    monkeypatch.setattr(ClickHouseSession, "_read_changes", read_all_tables)
+    def read_unaligned_tables(session, poll):
+        session._aligned_digests = {}
+        return read_changes(session, poll)
+
+    monkeypatch.setattr(ClickHouseSession, "_read_changes", read_unaligned_tables)
+    monkeypatch.setattr(TableDiff, "read_changes", lambda diff: iter(()))
     database.create_rates(1, name="zones")
     nulls = [(f"Nullable({case[0]})", "NULL", case[2], None) for case in SCALAR_CASES]
     check_round_trip(database, SCALAR_CASES + OTHER_CASES + nulls, ["zones", "rates"])

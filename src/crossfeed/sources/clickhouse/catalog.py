@@ -47,6 +47,10 @@ class CatalogTable:
     def is_merge_tree(self) -> bool:
         return self.engine.endswith("MergeTree")
 
+    @property
+    def is_memory(self) -> bool:
+        return self.engine == "Memory"
+
     def check_columns(self, table: TableSchema, error_type: type[CrossfeedError]) -> None:
         """Raise `error_type` unless every column of `table` exists with its type."""
         check_column_types(self.label, table, {n: c.sql_type for n, c in self.columns.items()}, error_type)
@@ -64,7 +68,7 @@ def fetch_table_identity(client: Client, name: str) -> SourceIdentity:
     Servers from one disk image have one UUID, so a location also has the host and the directories. A
     Keeper path without a UUID can exist in several Keeper ensembles, so it does not identify a table alone.
     """
-    database, table = _format_name(name)
+    database, table = format_name(name)
     locations, possible_locations = set(), {}
     for row in _fetch_rows(
         client,
@@ -87,7 +91,7 @@ def fetch_table_identity(client: Client, name: str) -> SourceIdentity:
 
 def _fetch_keeper_path(client: Client, name: str, template: str) -> str | None:
     """Return `template`, the path of the table `name`, without macros. None if the user may not read them."""
-    database, table = _format_name(name)
+    database, table = format_name(name)
     query = f"SELECT zookeeper_path FROM system.replicas WHERE database = {database} AND table = {table}"
     with suppress(ConfigError):
         for row in _fetch_rows(client, query):
@@ -150,7 +154,7 @@ def fetch_catalog_table(client: Client, name: str) -> CatalogTable:
     """Return the current definition of the table with the canonical `name`."""
     label = f"{client.label}: table {name!r}"
     parts = name.split(".", 1)
-    database, table = _format_name(name)
+    database, table = format_name(name)
     rows = _fetch_rows(
         client,
         "SELECT c.name AS name, c.type AS type, t.engine AS engine, t.engine_full AS engine_full "
@@ -179,7 +183,7 @@ def fetch_catalog_table(client: Client, name: str) -> CatalogTable:
     return CatalogTable(label, row_source, columns, unsupported_columns, type_names, engine)
 
 
-def _format_name(name: str) -> tuple[str, str]:
+def format_name(name: str) -> tuple[str, str]:
     """Return SQL expressions for the database and the table of the canonical `name`."""
     parts = name.split(".", 1)
     return format_str(parts[0]) if len(parts) == 2 else "currentDatabase()", format_str(parts[-1])

@@ -6,16 +6,15 @@ keeps only the rows whose hash is in the index of the last poll. Indexed rows th
 marked stale, which makes the next poll report their keys whatever their state, and the chunk's
 `high_offset` is that poll. Marks are not stored, so the caller must reach `high_offset` in this session.
 
-The server has no snapshot of several tables. A table that is equal in two reads is taken to have had those
-rows in between, so the states coexisted if all other tables were read, unchanged, after the last change.
-Tables that change during every pass never allow that. `combined_diff` then puts their two reads within
-milliseconds. If that fails too, or an engine has no snapshots, only the views that join such tables wait.
+A poll reads each table alone. After a change, `alignment` then shows whether their states have coexisted, and
+reads again those that have changed meanwhile. If that fails, only the views that join such tables wait.
 """
 
 import math
 import threading
 import time
-from collections.abc import Generator, Iterator
+from collections.abc import Generator, Iterable, Iterator
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -26,7 +25,14 @@ from numpy.typing import NDArray
 
 from crossfeed.config.sources import ClickHouseConfig
 from crossfeed.model.changes import Changes
-from crossfeed.model.errors import DataError, InvalidKeyError, LogGapError, TransientError
+from crossfeed.model.errors import (
+    ConfigError,
+    CrossfeedError,
+    DataError,
+    InvalidKeyError,
+    LogGapError,
+    TransientError,
+)
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import (
@@ -38,14 +44,16 @@ from crossfeed.sources.base import (
     limit_chunk_row_count,
     list_pair_keys,
 )
+from crossfeed.sources.clickhouse.alignment import (
+    MARKER_GRANT_HINT,
+    MEMORY_JOIN_HINT,
+    MEMORY_JOIN_PROBLEM,
+    AlignmentQuery,
+    list_unaligned_pairs,
+)
 from crossfeed.sources.clickhouse.catalog import fetch_catalog_table
 from crossfeed.sources.clickhouse.checksums import PollChecksums
 from crossfeed.sources.clickhouse.client import Client
-from crossfeed.sources.clickhouse.combined_diff import (
-    build_combined_query,
-    is_at_common_moment,
-    select_batches,
-)
 from crossfeed.sources.clickhouse.diff import ConcurrentWriteError, TableDiff, find_members
 from crossfeed.sources.clickhouse.queries import ROW_HASH, SLOT_COUNT, TableQueries
 from crossfeed.sources.clickhouse.state import (
@@ -59,10 +67,7 @@ from crossfeed.sources.warehouse import PollingSession, group_changes
 
 # Replaying an update copies the index, so their number bounds the time to open a session.
 _MAX_UPDATE_COUNT = 200
-_SEPARATE_PASS_COUNT = 2
-_MAX_PASS_COUNT = 5
-
-_ReadStep = Generator[tuple[str, Changes], None, bool]
+_MAX_ALIGNMENT_ATTEMPT_COUNT = 6
 
 
 class _ResumeToken(msgspec.Struct, frozen=True):
@@ -83,8 +88,7 @@ class _Poll:
 
     Attributes:
         hash_fingerprints: The `TableQueries.hash_fingerprint` of each of `indexes`, where it is known.
-        aligned_names: The tables whose `indexes` are known to have coexisted.
-        combinable_names: The tables that have changed, and whose engines have snapshots.
+        pair_errors: By the key of a pair of tables, why their `indexes` may not have coexisted.
     """
 
     indexes: dict[str, RowIndex]
@@ -92,8 +96,7 @@ class _Poll:
     hash_fingerprints: dict[str, str]
     updates: dict[str, IndexUpdate] = field(default_factory=dict)
     errors: dict[str, str] = field(default_factory=dict)
-    aligned_names: set[str] = field(default_factory=set)
-    combinable_names: set[str] = field(default_factory=set)
+    pair_errors: dict[str, str] = field(default_factory=dict)
 
 
 class ClickHouseSession(PollingSession):
@@ -103,6 +106,7 @@ class ClickHouseSession(PollingSession):
         self._poll_interval = context.config.poll_interval_seconds
         self._next_poll_time = 0.0
         self._table_errors: dict[str, str] = {}
+        self._aligned_digests: dict[str, int] = {}
         self._checkpoint = request.checkpoint or Checkpoint(Position(request.first_generation, 0))
         self._generation, self._started_poll_number = self._checkpoint.position.log_offset
         stored_indexes, fingerprints = _restore_indexes(context.label, request)
@@ -134,7 +138,7 @@ class ClickHouseSession(PollingSession):
             stale_hashes, self._stale_hashes = self._stale_hashes, {}
         poll = _Poll(dict(self._indexes), stale_hashes, dict(self._hash_fingerprints))
         changes = yield from group_changes(self._read_changes(poll))
-        indexes, errors = poll.indexes, poll.errors | _build_join_errors(self._client.label, poll)
+        indexes, errors = poll.indexes, poll.errors | poll.pair_errors
         if indexes.keys() != self._indexes.keys():
             self._state_sizes = []
         digests = {name: index.digest for name, index in indexes.items()}
@@ -208,35 +212,55 @@ class ClickHouseSession(PollingSession):
         return Chunk(queries.decode_rows(rows, table), high_offset)
 
     def _read_changes(self, poll: _Poll) -> Iterator[tuple[str, Changes]]:
-        """Read the tables in a cycle, until all of their states have coexisted."""
-        for pass_index in range(_MAX_PASS_COUNT):
-            groups = [[table] for table in self._tables]
-            if pass_index >= _SEPARATE_PASS_COUNT:
-                # The first table of a combined diff may change at any rate.
-                tables = sorted(
-                    self._tables, key=lambda t: (t.name not in poll.updates, t.name in poll.aligned_names)
-                )
-                groups = [[table for table in tables if table.name in poll.combinable_names]]
-                groups += [[table] for table in tables if table.name not in poll.combinable_names]
-            for group in filter(None, groups):
-                yield from self._read_group(group, poll)
-                if len(poll.aligned_names) == len(self._tables):
-                    return
+        diffs = {}
+        for table in self._tables:
+            name, diff = table.name, self._create_diff(table, poll)
+            has_stale_hashes = poll.stale_hashes.pop(name, None) is not None
+            if error := (yield from _apply_diff(name, diff, diff.read_changes(), poll)):
+                if has_stale_hashes:  # A chunk waits for this poll to report its keys.
+                    raise TransientError(error.message, error.hint)
+                poll.errors[name] = str(error)
+            else:
+                diffs[name] = diff
+        memory_pairs = list_pair_keys(name for name, diff in diffs.items() if diff.catalog_table.is_memory)
+        if list_pair_keys(diffs) - memory_pairs and _get_digests(poll, diffs) != self._aligned_digests:
+            unaligned_pairs, problem = yield from self._align_tables(diffs, memory_pairs, poll)
+            poll.pair_errors = dict.fromkeys(sorted(unaligned_pairs), str(problem))
+            self._aligned_digests = {} if unaligned_pairs else _get_digests(poll, diffs)
+        problem = DataError(f"{self._client.label}: {MEMORY_JOIN_PROBLEM}", MEMORY_JOIN_HINT)
+        poll.pair_errors |= dict.fromkeys(sorted(memory_pairs), str(problem))
 
-    def _read_group(self, tables: list[TableSchema], poll: _Poll) -> Iterator[tuple[str, Changes]]:
-        """Yield the changes of `tables` since `poll.indexes`, and update `poll`."""
-        names, diffs = [table.name for table in tables], [self._create_diff(table, poll) for table in tables]
-        aligned_names, has_changed = set(names), False
-        if len(tables) == 1:
-            has_changed = yield from _apply_diff(names[0], diffs[0], diffs[0].read_changes(), poll)
-        else:
-            with self._client.spool_result(build_combined_query(diffs)) as result:
-                for index, (name, diff) in enumerate(zip(names, diffs, strict=True)):
-                    changes = diff.apply_result(partial(select_batches, result, index, diff.result_names))
-                    has_changed |= yield from _apply_diff(name, diff, changes, poll)
-                    if name not in poll.errors and not is_at_common_moment(result, diffs, index):
-                        aligned_names.remove(name)
-        poll.aligned_names = aligned_names if has_changed else poll.aligned_names.union(names)
+    def _align_tables(
+        self, diffs: dict[str, TableDiff], ignored_pairs: set[str], poll: _Poll
+    ) -> Generator[tuple[str, Changes], None, tuple[set[str], CrossfeedError]]:
+        """Yield further changes of the tables in `diffs`. Return the pairs that stay unaligned, and why."""
+        changing_names: set[str] = set()
+        for _ in range(_MAX_ALIGNMENT_ATTEMPT_COUNT):
+            diffs = diffs | {
+                t.name: self._create_diff(t, poll) for t in self._tables if t.name in changing_names
+            }
+            query, failed_names = AlignmentQuery(diffs, changing_names), set()
+            with ExitStack() as resources:
+                try:
+                    result = resources.enter_context(self._client.spool_result(query.build_query()))
+                except (ConfigError, TransientError) as error:  # Views of one table need no such query.
+                    hint = MARKER_GRANT_HINT if isinstance(error, ConfigError) else error.hint
+                    return list_pair_keys(diffs), TransientError(error.message, hint)
+                for name in sorted(changing_names):
+                    changes = diffs[name].apply_result(partial(query.select_diff_batches, result, name))
+                    if (yield from _apply_diff(name, diffs[name], changes, poll)):
+                        failed_names.add(name)
+                digests = _get_digests(poll, diffs.keys() - failed_names)
+                observed_names, constant_names = query.compare_states(result, digests)
+            unaligned_pairs = list_unaligned_pairs(diffs, observed_names, constant_names) - ignored_pairs
+            if not unaligned_pairs:
+                break
+            changing_names |= diffs.keys() - observed_names
+        return unaligned_pairs, TransientError(
+            f"{self._client.label}: tables of this view changed during every read, so their states may not "
+            "have coexisted",
+            "Insert in larger batches, use MergeTree engines, or declare the tables in separate sources.",
+        )
 
     def _create_diff(self, table: TableSchema, poll: _Poll) -> TableDiff:
         stale = poll.stale_hashes.get(table.name, np.empty(0, np.uint64))
@@ -257,38 +281,26 @@ class ClickHouseSession(PollingSession):
         return StateUpdate(data, is_snapshot=True)
 
 
-def _apply_diff(name: str, diff: TableDiff, changes: Iterator[Changes], poll: _Poll) -> _ReadStep:
-    """Yield the `changes` of `diff` in the table `name`, and update `poll`. Return whether it changed."""
-    has_stale_hashes = poll.stale_hashes.pop(name, None) is not None
+def _apply_diff(
+    name: str, diff: TableDiff, changes: Iterator[Changes], poll: _Poll
+) -> Generator[tuple[str, Changes], None, CrossfeedError | None]:
+    """Yield the `changes` of `diff` in the table `name` and update `poll`, or return why there are none."""
     try:
         for part in changes:
             yield name, part
     except (InvalidKeyError, ConcurrentWriteError) as error:  # They precede the table's first change.
-        if has_stale_hashes:  # A chunk waits for this poll to report its keys.
-            raise TransientError(error.message, error.hint) from None
-        poll.errors[name] = str(error)
-        return False
-    poll.errors.pop(name, None)
+        return error
     if update := diff.update:
         if earlier := poll.updates.get(name):  # A stored update has one step for each table.
             update = earlier.combine_with(update, poll.indexes[name].entries.num_rows)
         poll.updates[name] = update
-        if diff.catalog_table.is_merge_tree or diff.catalog_table.engine == "Memory":
-            poll.combinable_names.add(name)
     poll.indexes[name] = diff.index
     poll.hash_fingerprints[name] = diff.hash_fingerprint
-    return diff.update is not None
+    return None
 
 
-def _build_join_errors(label: str, poll: _Poll) -> dict[str, str]:
-    """Return the `LogBatch.table_errors` of the pairs of tables whose states may not have coexisted."""
-    constant_names = poll.aligned_names - poll.updates.keys()
-    keys = list_pair_keys(poll.indexes.keys() - constant_names) - list_pair_keys(poll.aligned_names)
-    message = (
-        f"{label}: tables of this view changed during every read, so their states may not have coexisted"
-        "\nHint: Insert in larger batches, avoid the Log engines, or declare the tables in separate sources."
-    )
-    return dict.fromkeys(sorted(keys), message)
+def _get_digests(poll: _Poll, names: Iterable[str]) -> dict[str, int]:
+    return {name: poll.indexes[name].digest for name in names}
 
 
 def _restore_indexes(label: str, request: SessionRequest) -> tuple[dict[str, RowIndex], dict[str, str]]:

@@ -1,0 +1,143 @@
+"""One query that shows which tables' states have coexisted. The server has no snapshot of several tables.
+
+The server analyzes a query in the order of its text, before any scan. Meanwhile it evaluates scalar
+subqueries, and takes the snapshots of MergeTree and Memory tables. The query reads *write markers* before and
+after those snapshots, so only writes in that *interval* of milliseconds matter, however long the scans take.
+
+Equal rows prove nothing, since a table can change back. A table is *constant* throughout the interval if:
+- MergeTree: its markers are equal. Every write adds a part or a mutation with a new name, and a part that has
+  been replaced or dropped stays in `system.parts` for `old_parts_lifetime`.
+- Log family: it has equal rows before and after. It is append-only while the query's lock blocks TRUNCATE.
+- Memory: never, because a mutation leaves no trace.
+
+A snapshot in the interval has coexisted with every constant table.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping, Sequence
+
+import pyarrow as pa
+from clickhouse_connect.driver.binding import format_str
+
+from crossfeed.sources.base import list_pair_keys
+from crossfeed.sources.clickhouse.catalog import format_name
+from crossfeed.sources.clickhouse.client import list_batches
+from crossfeed.sources.clickhouse.diff import TableDiff
+
+MARKER_GRANT_HINT = "Run: GRANT SELECT ON system.parts TO USER; GRANT SELECT ON system.mutations TO USER"
+MEMORY_JOIN_PROBLEM = "two Memory tables cannot be joined, since their states may not have coexisted"
+MEMORY_JOIN_HINT = "Change one of them to a MergeTree engine, or declare the tables in separate sources."
+
+# For each system table: its column with the table's name, and the columns that make up the marker.
+_MARKER_COLUMNS = {
+    "tables": ("name", "uuid, create_table_query"),
+    "mutations": ("table", "mutation_id"),
+    "parts": ("table", "name, active, modification_time"),
+}
+_DIGEST = "digest"
+
+
+class AlignmentQuery:
+    """Reads the digests of the tables in `diffs`, and the changes of those in `changing_names`.
+
+    Result column 0 has `(kind, table index, value)`, and each further column the rows of one diff.
+    """
+
+    def __init__(self, diffs: Mapping[str, TableDiff], changing_names: Collection[str]) -> None:
+        self._diffs = diffs
+        self._changing_names = [name for name in diffs if name in changing_names]
+
+    def build_query(self) -> str:
+        before, during, after = [], [], []
+        for index, (name, diff) in enumerate(self._diffs.items()):
+            table = diff.catalog_table
+            # This takes the table's lock and snapshot, and is analyzed much faster than a diff.
+            reference = self._build_branch(None, f"SELECT 1 FROM {table.row_source} AND false")
+            digest = self._build_digest_branch(index, diff.digest_query)
+            if table.is_memory:
+                during.append(digest)
+            elif table.is_merge_tree:
+                during.append(reference)
+            else:
+                before += [reference, self._build_digest_branch(index, f"SELECT ({diff.digest_query})")]
+            if name in self._changing_names:
+                after.append(self._build_branch(1 + self._changing_names.index(name), diff.build_query()))
+            elif not table.is_memory:
+                after.append(digest)
+        has_merge_tree = any(diff.catalog_table.is_merge_tree for diff in self._diffs.values())
+        sources = list(_MARKER_COLUMNS) if has_merge_tree else ["tables"]
+        before += [self._build_marker_branch("before", source) for source in sources]
+        during += [self._build_marker_branch("after", source) for source in reversed(sources)]
+        return " UNION ALL ".join([*before, *during, *after])
+
+    def select_diff_batches(self, result: pa.ipc.RecordBatchFileReader, name: str) -> Iterator[pa.Table]:
+        """Yield the rows in `result` for `TableDiff.apply_result` of the table `name`."""
+        return _select_batches(result, 1 + self._changing_names.index(name), self._diffs[name].result_names)
+
+    def compare_states(
+        self, result: pa.ipc.RecordBatchFileReader, digests: Mapping[str, int]
+    ) -> tuple[set[str], set[str]]:
+        """Return the tables that had their `digests` at some moment of the interval, and throughout it."""
+        values: dict[tuple[str, int], set[int]] = defaultdict(set)
+        for batch in _select_batches(result, 0, ["kind", "index", "value"]):
+            for row in batch.to_pylist():
+                values[row["kind"].decode(), row["index"]].add(row["value"])
+        observed_names, constant_names = set(), set()
+        for index, (name, diff) in enumerate(self._diffs.items()):
+            has_same_engine = values["before tables", index] and values["after tables", index]
+            if name not in digests or not has_same_engine or not values[_DIGEST, index] <= {digests[name]}:
+                continue
+            if all(
+                values[f"before {key}", index] == values[f"after {key}", index] for key in _MARKER_COLUMNS
+            ):
+                constant_names.update([] if diff.catalog_table.is_memory else [name])
+            if name in constant_names or diff.catalog_table.is_merge_tree or diff.catalog_table.is_memory:
+                observed_names.add(name)
+        return observed_names, constant_names
+
+    def _build_branch(self, column_index: int | None, source: str, value: str = "[tuple(*)]") -> str:
+        values = (value if index == column_index else "[]" for index in range(1 + len(self._changing_names)))
+        columns = ", ".join(f"{value} AS _crossfeed_result_{index}" for index, value in enumerate(values))
+        return f"SELECT {columns} FROM ({source})"
+
+    def _build_digest_branch(self, index: int, source: str) -> str:
+        value = f"[('{_DIGEST}', toUInt64({index}), assumeNotNull(tuple(*).1))]"
+        return self._build_branch(0, source, value)
+
+    def _build_marker_branch(self, moment: str, system_table: str) -> str:
+        """`moment` is part of the subquery, because the server evaluates equal ones only once."""
+        name_column, marker_columns = _MARKER_COLUMNS[system_table]
+        databases, names = zip(*map(format_name, self._diffs), strict=True)
+        keys, key_columns = [databases, names], ["database", name_column]
+        if system_table == "tables":
+            keys.append(tuple(format_str(diff.catalog_table.engine) for diff in self._diffs.values()))
+            key_columns.append("engine")
+        key_list = ", ".join(f"({', '.join(key)})" for key in zip(*keys, strict=True))
+        markers = f"""
+            SELECT groupArray(('{moment} {system_table}', toUInt64(table_number - 1), marker)) FROM (
+                SELECT indexOf([{key_list}], ({", ".join(key_columns)})) AS table_number,
+                    sum(sipHash64({marker_columns})) AS marker
+                FROM system.{system_table}
+                WHERE database IN ({", ".join(set(databases))}) AND {name_column} IN ({", ".join(names)})
+                GROUP BY table_number HAVING table_number > 0
+            )"""
+        return self._build_branch(0, "SELECT 1", f"({markers})")
+
+
+def list_unaligned_pairs(
+    names: Collection[str], observed_names: set[str], constant_names: set[str]
+) -> set[str]:
+    """Return the `list_pair_keys` of the `names` that a result of `compare_states` has not aligned.
+
+    A view without such a pair reads at most one table that is not constant, so all its states have coexisted.
+    """
+    aligned = list_pair_keys(observed_names) - list_pair_keys(observed_names - constant_names)
+    return list_pair_keys(names) - aligned
+
+
+def _select_batches(
+    result: pa.ipc.RecordBatchFileReader, column_index: int, names: Sequence[str]
+) -> Iterator[pa.Table]:
+    """Yield the rows in one column of `result`. Their fields get `names`."""
+    for batch in list_batches(result):
+        yield pa.table(batch[column_index].combine_chunks().flatten().flatten(), names=list(names))
