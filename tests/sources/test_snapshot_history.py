@@ -6,7 +6,7 @@ from crossfeed.sources.snapshot_history import SnapshotHistory
 
 
 def test_one_rejection_covers_all_snapshots_that_may_precede_the_ddl():
-    history = SnapshotHistory(0, [], 1 << 20)
+    history = SnapshotHistory(0, 1 << 20)
     snapshots = [
         SimpleNamespace(high_offset=n, is_open=True, is_visible=lambda ids: ids > 0) for n in range(4)
     ]

@@ -87,20 +87,20 @@ def _get_size(changes: Changes | None) -> int:
 
 
 class SnapshotHistory(Generic[SnapshotT]):
-    """Begins at the checkpoint `offset`, before which only `invisible_ids` may not be visible yet.
+    """Begins at the checkpoint `offset`, before which every transaction is visible.
 
     A position that has been read is pinned, so a slow view can finish its version after the history has
     moved on. Retained batches, the unfinished transaction and the pins take at most `max_size` bytes each.
     Methods are thread-safe.
     """
 
-    def __init__(self, offset: int, invisible_ids: Sequence[int], max_size: int) -> None:
+    def __init__(self, offset: int, max_size: int) -> None:
         self._end_offset = offset
         self._max_size = max_size
         self._snapshots: list[SnapshotT] = []
         self._batches: deque[_Batch] = deque()
         self._open_batch = _Batch()
-        self._dropped_ids: TransactionIds = np.array(invisible_ids, np.int64)
+        self._dropped_ids: TransactionIds = np.empty(0, np.int64)
         self._pins: dict[tuple[str, int], Basis[SnapshotT]] = {}
         self._rejected_offset = -1
         self._lock = threading.Lock()

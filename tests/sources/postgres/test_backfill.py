@@ -1,8 +1,10 @@
 import random
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import pytest
 
+from crossfeed.model.positions import Checkpoint
 from crossfeed.testbed.proxy import Proxy
 from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 from tests.sources.replica import Replica
@@ -139,17 +141,19 @@ def test_change_that_is_invisible_to_the_recovery_snapshot_is_applied_to_its_row
         documents.assert_replicated(replica)
 
 
-def test_planning_waits_for_a_logged_commit_to_become_visible(orders):
+def test_session_waits_for_an_invisible_commit_before_an_earlier_releases_checkpoint(orders):
     table = orders.describe("orders")
     with Replica(orders.source, [table]) as replica, ThreadPoolExecutor() as executor:
+        replica.catch_up()
         with orders.hold_commit_invisible("DELETE FROM orders WHERE id > 1"):
-            replica.catch_up()
-            replica.reopen()
-            replica.catch_up()
-            plan = executor.submit(replica.session.plan_backfill, table, replica.checkpoint)
+            xid = orders.fetch_value("SELECT max(backend_xid::text::int8) FROM pg_stat_activity")
+            token = msgspec.msgpack.decode(replica.checkpoint.resume_token) | {"invisible_xids": [xid]}
+            replica.checkpoint = Checkpoint(replica.checkpoint.position, msgspec.msgpack.encode(token))
+            reopening = executor.submit(replica.reopen)
             wait_for_snapshot_polling(orders)
-            assert not plan.done()
-        [descriptor] = plan.result()
+            assert not reopening.done()
+        reopening.result()
+        [descriptor] = replica.session.plan_backfill(table, replica.checkpoint)
         assert replica.session.read_chunk(table, descriptor).rows["id"].to_pylist() == [1]
 
 

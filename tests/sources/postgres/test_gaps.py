@@ -299,17 +299,6 @@ def test_unconfirmed_checkpoint_resumes_with_one_wal_sender(primary, last_write)
         primary.assert_replicated(replica)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the source has lost the commit")
-def test_published_commit_survives_a_failover_to_a_late_standby(primary, standby):
-    with primary.replicate("orders") as replica:
-        wait_for_replay(primary, standby)
-        standby.execute("SELECT pg_promote()")
-        primary.execute("INSERT INTO orders VALUES (101)")
-        primary.assert_replicated(replica)
-    with standby.replicate("orders") as repaired:
-        assert repaired.rows == replica.rows
-
-
 def test_partition_that_was_attached_before_a_crash_is_read(tmp_path):
     with PostgresServer(tmp_path / "server") as server, Database(server.url) as database:
         database.execute("CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY LIST (id)")
@@ -368,18 +357,6 @@ def test_standby_alias_and_unreachable_host_do_not_end_a_session(primary, standb
         with primary.replicate("orders", source=source) as replica:
             replica.read_until(lambda: probe.call_count > len(ports))
             primary.assert_replicated(replica)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an unreachable standby")
-def test_former_primary_is_not_followed_while_the_new_one_is_unreachable(primary, standby):
-    with Proxy(standby.connection.info.port) as proxy:
-        proxy.cut("reset")
-        standby.execute("SELECT pg_promote()")
-        standby.execute("INSERT INTO orders VALUES (101)")
-        hosts = f"{LOOPBACK_HOST}:{primary.server.port},{LOOPBACK_HOST}:{proxy.port}"
-        source = create_postgres_source(f"postgresql://postgres@{hosts}/postgres")
-        with primary.replicate("orders", source=source) as replica:
-            standby.assert_replicated(replica)
 
 
 def test_former_primary_that_is_listed_first_is_not_followed(primary, tmp_path, monkeypatch):

@@ -11,6 +11,7 @@ import pytest
 from crossfeed.model.changes import Operation
 from crossfeed.model.errors import ConfigError, LogGapError
 from crossfeed.sources.diff import diff_keyless_table
+from crossfeed.sources.postgres.keyless import KeylessSnapshot
 from tests.sources.replica import Replica
 
 
@@ -84,13 +85,19 @@ def test_duplicates_written_during_a_backfill_count_once(database, replica, is_r
     replica.assert_exact()
 
 
-def test_commit_that_is_logged_but_invisible_to_the_snapshot_counts_once(database, replica):
+def test_commit_that_is_logged_but_invisible_to_the_snapshot_counts_once(database, replica, monkeypatch):
+    read_included_changes = KeylessSnapshot.read_included_changes
     with contextlib.ExitStack() as stack:
+
+        def release_commit_and_read(snapshot):
+            stack.close()
+            return read_included_changes(snapshot)
 
         def commit_out_of_order():
             stack.enter_context(database.hold_commit_invisible("INSERT INTO events VALUES (1, '')"))
             database.execute("INSERT INTO events VALUES (1, ''), (1, '')")
 
+        monkeypatch.setattr(KeylessSnapshot, "read_included_changes", release_commit_and_read)
         replica.load(commit_out_of_order)
     replica.assert_exact()
 

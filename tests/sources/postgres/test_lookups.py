@@ -98,20 +98,19 @@ def test_lookups_at_any_retained_position_are_exact_under_concurrent_writers(dat
 @pytest.mark.parametrize("is_logged_before_history", [True, False])
 def test_commit_that_is_logged_but_invisible_is_included(orders, is_logged_before_history):
     with retain_history(orders, "orders") as replica:
+        table, keys = replica.tables["orders"], {"amount": [-1, 1]}
         if is_logged_before_history:
             replica.oldest_offset = None
         with orders.hold_commit_invisible("UPDATE orders SET amount = -1 WHERE id = 1"):
             orders.execute("UPDATE orders SET amount = -1 WHERE id = 2")
-            replica.catch_up()
-            for _ in range(25):
+            for _ in range(25):  # The snapshots of this time show only the second commit.
+                replica.read_batch()
                 replica.oldest_offset = replica.checkpoint.position.log_offset
-                replica.catch_up()
-            if is_logged_before_history:
-                assert replica.history_start is None
-            else:
-                assert replica.assert_lookup(replica.tables["orders"], {"amount": [-1, 1]}) == 2
+            if not is_logged_before_history:
+                assert replica.assert_lookup(table, keys) == 1
+        replica.catch_up()
         replica.read_until(replica.has_history)
-        assert replica.assert_lookup(replica.tables["orders"], {"amount": [-1, 1]}) == 2
+        assert replica.assert_lookup(table, keys) == 2
 
 
 def test_lookups_go_on_with_few_connections_while_the_log_is_late(server, database):

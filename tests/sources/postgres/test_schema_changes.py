@@ -1,4 +1,5 @@
 import copy
+import itertools
 
 import pytest
 
@@ -332,31 +333,59 @@ def test_no_checkpoint_lacks_a_relation_that_left_before_its_batch_was_checked(
     [
         "ANALYZE plain; TRUNCATE plain",
         "CLUSTER plain USING plain_pkey; ANALYZE plain",
-        pytest.param(
-            "SET track_counts = off; ANALYZE plain; TRUNCATE plain",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a TRUNCATE"),
-        ),
+        "SET track_counts = off; ANALYZE plain; TRUNCATE plain",
     ],
 )
 def test_only_child_of_a_table_that_is_often_truncated_is_noticed(database, monkeypatch, statements):
-    database.require_version(15)
     database.execute("CREATE TABLE plain (id int PRIMARY KEY)")
     with database.replicate("plain") as replica:
         database.execute("TRUNCATE plain")
         assert_batch_is_skipped(database, replica, monkeypatch, ADD_CHILD, f"DROP TABLE child; {statements}")
 
 
-def test_late_log_has_checkpoints_with_a_truncation_in_every_batch(orders):
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "TRUNCATE orders",
+        "DO 'BEGIN TRUNCATE orders; EXCEPTION WHEN OTHERS THEN RAISE; END'",
+        "CLUSTER orders USING orders_pkey; DELETE FROM orders",
+    ],
+)
+def test_late_log_has_checkpoints_with_a_truncation_in_every_batch(orders, statement):
     orders.execute("ALTER TABLE orders SET (autovacuum_enabled = false)")
     with orders.replicate("orders") as replica:
-        orders.execute("TRUNCATE orders")
-        replica.catch_up()
-        parts = execute_and_read_parts(orders, replica, "TRUNCATE orders")
-        for _ in range(3):
-            next_parts = execute_and_read_parts(orders, replica, "TRUNCATE orders")
+        for key in range(4):
+            parts = execute_and_read_parts(orders, replica)
+            orders.execute(f"{statement}; INSERT INTO orders VALUES ({key}, 0)")
             deliver_parts(replica, parts)
-            assert replica.checkpoint.position.offset == parts[-1].lsn
-            parts = next_parts
+            if key:  # The checkpoint follows the previous truncation, and precedes the update in `parts`.
+                assert [(row["id"], row["amount"]) for row in replica.rows["orders"].values()] == [
+                    (key - 1, 0)
+                ]
+        orders.assert_replicated(replica)
+
+
+def test_checkpoints_are_exact_while_two_tables_are_truncated_continually(database):
+    def replace_rows(connection):
+        number = next(numbers)
+        for name in ("first", "second"):
+            connection.execute(f"TRUNCATE {name}; INSERT INTO {name} VALUES ({number})")
+        lsns[number] = connection.execute("SELECT pg_current_wal_insert_lsn() - '0/0'").fetchone()[0]
+
+    numbers, lsns, served = itertools.count(), {-1: 0}, {}
+    for name in ("first", "second"):
+        database.execute(f"CREATE TABLE {name} (id int PRIMARY KEY); INSERT INTO {name} VALUES (-1)")
+    with database.replicate("first", "second") as replica:
+        with database.run_writer(replace_rows):
+            while len(served) < 10:
+                lsn = replica.checkpoint.position.offset
+                replica.read_until(lambda lsn=lsn: replica.checkpoint.position.offset > lsn)
+                [(first,)], [(second,)] = replica.rows["first"], replica.rows["second"]
+                assert first - second in (0, 1)
+                served[replica.checkpoint.position.offset] = second
+        database.assert_replicated(replica)
+    for lsn, number in served.items():
+        assert lsns.get(number - 1, 0) <= lsn < lsns.get(number + 1, float("inf"))
 
 
 @pytest.mark.parametrize("parent", ["plain", "first_child"])
@@ -433,7 +462,7 @@ def deliver_parts(replica, parts):
     pending_parts = list(parts)
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(replica.session._log, "read_part", lambda _: pending_parts.pop(0))
-        while pending_parts:
+        while pending_parts or replica.session._delayed_parts:
             replica.read_batch()
 
 

@@ -1,10 +1,12 @@
-"""The server never counts capture as a synchronous standby."""
+"""Capture is never a synchronous standby, and publishes no commit that waits for one."""
+
+import time
 
 import pytest
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.testbed.servers import PostgresServer
-from tests.sources.postgres.database import Database
+from tests.sources.postgres.database import Database, create_postgres_source
 from tests.waiting import wait_until
 
 
@@ -37,9 +39,11 @@ def test_later_setting_does_not_let_capture_confirm_a_commit(primary):
         return primary.fetch_value("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
 
     with primary.replicate("orders") as replica:
+        replica.acknowledges = False
+        primary.execute("DELETE FROM orders WHERE id = 2")
+        replica.catch_up()
         with primary.hold_commit_invisible("DELETE FROM orders WHERE id = 1"):
-            replica.acknowledges = False
-            replica.catch_up()
+            replica.read_batch(0.2)
             set_standby_names(primary, "*")
             assert primary.fetch_value("SELECT sync_state FROM pg_stat_replication") == "async"
             with pytest.raises(ConfigError, match="synchronous_standby_names"):
@@ -48,3 +52,25 @@ def test_later_setting_does_not_let_capture_confirm_a_commit(primary):
         wait_until(lambda: not primary.fetch_value("SHOW synchronous_standby_names"))
         replica.reopen()
         primary.assert_replicated(replica)
+
+
+@pytest.mark.parametrize(
+    ("settings", "statement", "seconds"),
+    [
+        ({}, "INSERT INTO orders VALUES (101)", 12),  # Longer than the WAL sender's timeout.
+        ({"egress_cost_per_gb": 0.09}, "INSERT INTO orders VALUES (101)", 3),
+        ({}, "INSERT INTO orders SELECT 100 + n, n, repeat('x', 7000) FROM generate_series(1, 11000) n", 3),
+    ],
+    ids=["stream", "poll", "large"],
+)
+def test_commit_that_no_synchronous_standby_has_confirmed_is_not_served(
+    primary, settings, statement, seconds
+):
+    with primary.replicate("orders", source=create_postgres_source(primary.url, **settings)) as replica:
+        with primary.hold_commit_invisible(statement):
+            deadline = time.monotonic() + seconds
+            while time.monotonic() < deadline:
+                replica.read_batch()
+            assert replica.rows["orders"] == primary.read_rows(replica.tables["orders"])
+        primary.assert_replicated(replica)
+        assert (101,) in replica.rows["orders"]

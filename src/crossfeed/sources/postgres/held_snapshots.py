@@ -10,7 +10,7 @@ at the age of `max_log_delay`, even if this process hangs.
 import logging
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from crossfeed.columnar.arrays import Mask
@@ -91,13 +91,13 @@ class SnapshotKeeper:
         if self.history:
             self.history.add_changes(changes, checkpoint_lsn)
 
-    def retain_history(self, oldest_lsn: int | None, lsn: int, invisible_xids: Sequence[int]) -> int | None:
-        """Implement `SourceSession.retain_history`. `invisible_xids` covers all changes read so far."""
+    def retain_history(self, oldest_lsn: int | None, lsn: int) -> int | None:
+        """Implement `SourceSession.retain_history`."""
         if oldest_lsn is None:
             self.history = None
             return None
         if self.history is None or self.history.is_exhausted():
-            self.history = SnapshotHistory(lsn, invisible_xids, self._limits.max_size)
+            self.history = SnapshotHistory(lsn, self._limits.max_size)
         if self._thread.ident is None:
             self._thread.start()
         return self.history.release_before(oldest_lsn)

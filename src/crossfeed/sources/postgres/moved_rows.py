@@ -96,19 +96,16 @@ class MovedRows:
             elif (record and is_partial[index]) or (is_partial_move[index] and not self._has_passed_chunks):
                 self._records[key] = _Record(key)
 
-    def try_end_backfill(self, pool: ConnectionPool, invisible_xids: list[int]) -> bool:
-        """Return whether all rows are exact. If not, take the snapshot once it includes `invisible_xids`."""
+    def try_end_backfill(self, pool: ConnectionPool) -> bool:
+        """Return whether all rows are exact. If not, take the snapshot."""
         self._has_passed_chunks = True
         if self._records and self._held is None:
             with self._lock:
                 connection = self._resources.enter_context(pool.acquire())
                 connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
                 snapshot = fetch_snapshot(connection)
-                if snapshot.is_visible(invisible_xids).all():
-                    with pool.acquire_reserved() as other_connection:
-                        self._held = _HeldSnapshot(connection, snapshot, emit_barrier(other_connection))
-                else:
-                    self._release_snapshot(connection)
+                with pool.acquire_reserved() as other_connection:
+                    self._held = _HeldSnapshot(connection, snapshot, emit_barrier(other_connection))
         return not self._records
 
     def complete_rows(self, lsn: int, catalog: Catalog) -> Changes | None:

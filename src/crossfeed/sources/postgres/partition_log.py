@@ -51,7 +51,6 @@ from crossfeed.sources.postgres.transactions import (
     emit_barrier,
     fetch_head_lsn,
     fetch_snapshot,
-    wait_until_visible,
 )
 
 _PARTITION_QUERY = """
@@ -126,10 +125,10 @@ class PartitionLog:
                 self._probed_oids = _find_empty_partitions(connection, candidates)
                 self._probe_lsn = fetch_head_lsn(connection) if self._probed_oids else 0
 
-    def read_changes(self, lsn: int, invisible_xids: list[int]) -> dict[str, Changes] | None:
+    def read_changes(self, lsn: int) -> dict[str, Changes] | None:
         """Return the next changes that must precede the rest of the log, which has reached `lsn`."""
         self._snapshots = [item for item in self._snapshots if lsn < item[2]]
-        self._reader = self._reader or self._generate_changes(lsn, invisible_xids)
+        self._reader = self._reader or self._generate_changes(lsn)
         if (changes := next(self._reader, None)) is None:
             self._reader = None
         return changes
@@ -162,9 +161,7 @@ class PartitionLog:
             if reader := self._reader:
                 reader.close()
 
-    def _generate_changes(
-        self, lsn: int, invisible_xids: list[int]
-    ) -> Generator[dict[str, Changes], None, None]:
+    def _generate_changes(self, lsn: int) -> Generator[dict[str, Changes], None, None]:
         monitor, range_deletes = self._monitor, dict[str, list[RangeDelete]]()
         self._unpublish_former_children()
         while monitor.removals:
@@ -187,7 +184,7 @@ class PartitionLog:
                     continue
                 with self._pool.acquire() as connection:
                     try:
-                        yield from self._read_partition(connection, attachment, invisible_xids)
+                        yield from self._read_partition(connection, attachment)
                     except psycopg.errors.LockNotAvailable:
                         connection.query("ROLLBACK")
                         monitor.add_gap(attachment.table_name, f"partition {attachment.name} was attached")
@@ -223,10 +220,9 @@ class PartitionLog:
             monitor.attachments = [msgspec.structs.replace(a, lsn=a.lsn or lsn) for a in monitor.attachments]
 
     def _read_partition(
-        self, connection: Connection, attachment: Attachment, invisible_xids: list[int]
+        self, connection: Connection, attachment: Attachment
     ) -> Generator[dict[str, Changes], None, None]:
         decoder = self._decoders[attachment.table_name]
-        wait_until_visible(connection, invisible_xids)
         root_oid = self._monitor.schema.catalog.tables[attachment.table_name].root.oid
         [(constraint, can_read_oid)] = connection.query(_PARTITION_QUERY, [attachment.oid, root_oid])
         if not can_read_oid:

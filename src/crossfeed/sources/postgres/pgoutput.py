@@ -162,3 +162,11 @@ class LogPart:
 
     messages: Messages
     lsn: int | None
+
+    def split_at(self, lsn: int) -> "tuple[LogPart, LogPart] | None":
+        """Return the parts up to and after `lsn`, if this is the first part that passes it."""
+        later_begins = np.flatnonzero(self.messages.kinds == BEGIN)[self.messages.read_commit_lsns() >= lsn]
+        if not len(later_begins) and (self.lsn or 0) <= lsn:
+            return None
+        count = int(later_begins[0]) if len(later_begins) else len(self.messages)
+        return LogPart(self.messages[:count], lsn), LogPart(self.messages[count:], self.lsn)

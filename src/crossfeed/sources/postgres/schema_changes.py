@@ -26,7 +26,6 @@ import msgspec
 from crossfeed.model.errors import LogGapError, TableRedefinedError
 from crossfeed.model.predicates import Predicate
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.postgres.analyze_probe import AnalyzeProbe
 from crossfeed.sources.postgres.catalog import (
     Catalog,
     CatalogColumn,
@@ -34,6 +33,7 @@ from crossfeed.sources.postgres.catalog import (
     CatalogTable,
     fetch_catalog,
 )
+from crossfeed.sources.postgres.childless_positions import probe_childless_lsn
 from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.invalidations import InvalidationProbe
 from crossfeed.sources.postgres.object_names import ObjectNames, fetch_object_names, find_name_types
@@ -105,6 +105,7 @@ class CapturedSchema(msgspec.Struct):
         object_names: By the name of each OID alias type, such as `regclass`, that a captured column has.
         rename_ranges: Exclusive bounds of the LSNs at which a table may have had another name, or a
             partition or child that no reading showed.
+        truncation_ranges: Likewise, where a table with a new file may have had a child.
     """
 
     catalog: Catalog = Catalog()
@@ -114,6 +115,7 @@ class CapturedSchema(msgspec.Struct):
     added_until: dict[int, int] = {}
     object_names: dict[str, ObjectNames] = {}
     rename_ranges: list[tuple[int, int]] = []
+    truncation_ranges: list[tuple[int, int]] = []
 
 
 class Removal(msgspec.Struct, frozen=True):
@@ -168,12 +170,14 @@ class SchemaMonitor:
         self.detaching_xid: int | None = None
         self._removed_oids: set[int] = set()
         self._probe = InvalidationProbe()
-        self._analyze_probe = AnalyzeProbe()
+        self._childless_lsns: list[int] = []  # Exact, even within `truncation_ranges`.
         self._read_at = float("-inf")
         self._log_lsn = 0
         self._verified_lsn = 0  # The accepted catalog shows all DDL that committed before it.
-        if schema.rename_ranges:  # After a failover, the log need not reach their ends.
-            self.min_checkpoint_lsn, schema.rename_ranges = fetch_head_lsn(connection), []
+        if schema.rename_ranges or schema.truncation_ranges:
+            # After a failover, the log need not reach their ends.
+            self.min_checkpoint_lsn = fetch_head_lsn(connection)
+            schema.rename_ranges, schema.truncation_ranges = [], []
         self._label = connection.context.label
         self._tables = tables
         self._reading = fetch_catalog(connection, [table.name for table in tables])
@@ -243,7 +247,15 @@ class SchemaMonitor:
 
     def allows_checkpoint(self, lsn: int) -> bool:
         """Return whether the tables' rows are known at `lsn`, which has passed `min_checkpoint_lsn`."""
-        return not (self.attachments or any(start < lsn < end for start, end in self.schema.rename_ranges))
+        schema = self.schema
+        ranges = schema.rename_ranges + ([] if lsn in self._childless_lsns else schema.truncation_ranges)
+        return not (self.attachments or any(start < lsn < end for start, end in ranges))
+
+    def list_split_lsns(self, min_lsn: int) -> list[int]:
+        """Return the LSNs after `min_lsn`, latest first, at which a part should end for a checkpoint."""
+        if self.attachments or self.decoder_restart_lsns:  # These need the session to be at the reader's LSN.
+            return []
+        return [lsn for lsn in reversed(self._childless_lsns) if lsn > min_lsn]
 
     def is_reading_due(self) -> bool:
         """Return whether to read the catalog although the log is idle, so that no pause arises."""
@@ -301,6 +313,8 @@ class SchemaMonitor:
         schema.altered_until = {name: end for name, end in schema.altered_until.items() if end > lsn}
         schema.added_until = {oid: end for oid, end in schema.added_until.items() if end > lsn}
         schema.rename_ranges = [(start, end) for start, end in schema.rename_ranges if end > lsn]
+        schema.truncation_ranges = [(start, end) for start, end in schema.truncation_ranges if end > lsn]
+        self._childless_lsns = [item for item in self._childless_lsns if item >= lsn]
         for name in gaps:
             self._forget_empty_partitions(name)
         self.gaps, self.has_unlogged_changes, self._removed_oids = {}, False, set()
@@ -451,10 +465,12 @@ class SchemaMonitor:
         for name, cause in self._find_redefinitions().items():
             raise TableRedefinedError(self._describe_gap(name, cause))
         names = [table.name for table in self._tables if table.name in self.schema.columns]
-        if any(
-            self._may_have_reverted_change(connection, old.tables[name], new.tables[name]) for name in names
-        ):
+        changed = [(old.tables[name], new.tables[name]) for name in names]
+        changed = [pair for pair in changed if _may_have_reverted_change(*pair)]
+        if not all(_is_childless_with_new_file(*pair) for pair in changed):
             self._skip_recent_positions(connection)
+        elif changed:
+            self._skip_positions_before_truncation(connection)
         for table in self._tables:
             if table.name not in self.schema.columns:
                 continue
@@ -482,14 +498,14 @@ class SchemaMonitor:
         else:
             self.min_checkpoint_lsn = head_lsn
 
-    def _may_have_reverted_change(self, connection: Connection, old: CatalogTable, new: CatalogTable) -> bool:
-        """Return whether the table may have had another name, or a child before ANALYZE reset its flag."""
-        if old.name_xmins not in ((), new.name_xmins):
-            return True
-        if new.root.kind != "r" or old.root.xmin in (0, new.root.xmin):
-            return False
-        has_new_file = old.root.file_node != new.root.file_node  # As after TRUNCATE, which changes `xmin`.
-        return not has_new_file or self._analyze_probe.detect_analyze(connection, new.root.oid)
+    def _skip_positions_before_truncation(self, connection: Connection) -> None:
+        """Like `_skip_recent_positions`, but no later truncation excludes the head."""
+        roots = [table.root for table in self._reading.catalog.tables.values()]
+        oids = [root.oid for root in roots if root.kind == "r" and not root.has_subclass]
+        head_lsn, is_childless = probe_childless_lsn(connection, oids)
+        self.schema.truncation_ranges.append((self._verified_lsn, head_lsn))
+        if is_childless:
+            self._childless_lsns.append(head_lsn)
 
     def _may_have_missed_child(self, old: CatalogRelation, new: CatalogRelation) -> bool:
         """Return whether an ordinary table's first child may have joined and left between two readings.
@@ -584,6 +600,18 @@ class SchemaMonitor:
                         name, f"partition {relation.name} was rewritten, and may have been unlogged meanwhile"
                     )
                 self.min_checkpoint_lsn = fetch_head_lsn(connection)
+
+
+def _may_have_reverted_change(old: CatalogTable, new: CatalogTable) -> bool:
+    """Return whether the table may have had another name, or a child before ANALYZE reset its flag."""
+    is_replaced = new.root.kind == "r" and old.root.xmin not in (0, new.root.xmin)
+    return is_replaced or old.name_xmins not in ((), new.name_xmins)
+
+
+def _is_childless_with_new_file(old: CatalogTable, new: CatalogTable) -> bool:
+    """Return whether the change looks like TRUNCATE of a table without children."""
+    has_subclass = old.root.has_subclass or new.root.has_subclass
+    return old.name_xmins == new.name_xmins and old.root.file_node != new.root.file_node and not has_subclass
 
 
 def _find_kept_oids(old: CatalogTable, new: CatalogTable) -> set[int]:

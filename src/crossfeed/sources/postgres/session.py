@@ -27,6 +27,7 @@ from crossfeed.sources.postgres import backfill, slot
 from crossfeed.sources.postgres.blocked_tables import BlockedTables
 from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.checksums import PostgresChecksums
+from crossfeed.sources.postgres.commit_gate import CommitGate
 from crossfeed.sources.postgres.connection import (
     Connection,
     ConnectionPool,
@@ -42,7 +43,7 @@ from crossfeed.sources.postgres.lookups import Lookups
 from crossfeed.sources.postgres.moved_rows import Key, MovedRows
 from crossfeed.sources.postgres.opaque_values import print_values
 from crossfeed.sources.postgres.partition_log import PartitionLog, discard_empty_partitions
-from crossfeed.sources.postgres.pgoutput import BEGIN, INSERT, RELATION, LogPart, Messages
+from crossfeed.sources.postgres.pgoutput import BEGIN, INSERT, RELATION, LogPart, Messages, get_commit_lsn
 from crossfeed.sources.postgres.primary_monitor import PrimaryMonitor
 from crossfeed.sources.postgres.publication import publish_generated_columns, remove_unpublishable_tables
 from crossfeed.sources.postgres.replication import connect_replication
@@ -55,6 +56,7 @@ from crossfeed.sources.postgres.transactions import (
     format_lsn,
     wait_until_visible,
 )
+from crossfeed.sources.postgres.url_hosts import StandbyState
 from crossfeed.sources.snapshot_history import LoggedChanges
 
 _FORMAT_VERSION = 1
@@ -66,7 +68,7 @@ class ResumeToken(msgspec.Struct, frozen=True):
     """What identifies the log up to a checkpoint.
 
     Attributes:
-        invisible_xids: These committed before the checkpoint, but were not yet visible to queries.
+        invisible_xids: Only from an earlier release: commits before the checkpoint that queries did not see.
         last_begin: The Begin message of the last transaction before the checkpoint, if there was one.
         marker: The last one before the checkpoint. See `restores`.
     """
@@ -84,6 +86,7 @@ class SessionState(msgspec.Struct, frozen=True):
     Attributes:
         deferred_names: The tables whose changes the log omits. See `deferred_tables`.
         writer_xids: See `BlockedTables`.
+        standbys: By `UrlHost.name`.
     """
 
     format_version: int
@@ -91,6 +94,7 @@ class SessionState(msgspec.Struct, frozen=True):
     inexact_keys: dict[str, list[Key]]
     deferred_names: list[str] = []
     writer_xids: dict[str, list[int]] = {}
+    standbys: dict[str, StandbyState] = {}
 
 
 class PostgresSession(SourceSession):
@@ -105,9 +109,8 @@ class PostgresSession(SourceSession):
         self._checkpoint: Checkpoint | None = None  # None if changes have been returned since the last one.
         self._table_errors: dict[str, str] = {}
         self._deferred = DeferredTables(request.tables)
-        self._delayed_part: LogPart | None = None
+        self._delayed_parts: list[LogPart] = []  # The last one is next.
         self._current_xid = 0
-        self._invisible_xids: list[int] = []
         self._last_begin = b""
         self._marker, self._marker_deadline = Marker(), 0.0
         self._marked_lsns: tuple[int, int] | None = (self._lsn, 0)
@@ -116,28 +119,33 @@ class PostgresSession(SourceSession):
         self._spools: dict[str, ChangeSpool] = {}
         self._resources = ExitStack()
         self._keeper = SnapshotKeeper(self._pool, history_limits)
+        state = SessionState(_STATE_VERSION, CapturedSchema(), {})
+        if self._stored_state:
+            state = msgspec.msgpack.decode(self._stored_state, type=SessionState)
         try:
             with self._pool.acquire_reserved() as connection:
-                self._start_capture(connection)
+                self._start_capture(connection, state)
+            self._primary_monitor = PrimaryMonitor(self._pool, state.standbys)
         except BaseException:
             self.close()
             raise
         self._lookups = Lookups(
             self._pool, self._keeper, self._monitor.schema, self._generation, request.chunk_row_count
         )
-        self._primary_monitor = PrimaryMonitor(self._pool)
+        self._gate = CommitGate(self._pool, self._primary_monitor)
 
     def read_log(self, duration: float) -> LogBatch:
         self._primary_monitor.check_primary()
+        self._gate.report_skipped_standbys()
         with translate_errors(self._context):
             self._update_marker()
             if self._checkpoint:
                 self._deferred.check_causes(self._pool)
             self._check_moved_rows(removal.table_name for removal in self._monitor.removals)
-            if changes := self._partition_log.read_changes(self._lsn, self._invisible_xids):
+            if changes := self._partition_log.read_changes(self._lsn):
                 self._checkpoint = None
                 return LogBatch(changes, None)
-            part, self._delayed_part = self._delayed_part or self._read_part(duration), None
+            part = self._take_part(duration)
             is_current = self._checkpoint and not self._blocked.errors
             if part is None or (is_current and part.lsn == self._lsn and RELATION not in part.messages.kinds):
                 if not self._monitor.is_reading_due():
@@ -148,8 +156,11 @@ class PostgresSession(SourceSession):
                     self._monitor.skip_unobserved_positions(connection, part.lsn or self._lsn)
             self._check_stale_decoder()
             if snapshot is None or self._monitor.removals:
-                self._delayed_part = part
+                self._delayed_parts.append(part)
                 time.sleep(0 if snapshot else duration)
+                return self._repeat_checkpoint()
+            if not self._gate.wait_for_part(part, snapshot, duration):
+                self._delayed_parts.append(part)
                 return self._repeat_checkpoint()
             changes, logged = self._decode_changes(part.messages, snapshot)
             self._lsn = part.lsn or self._lsn
@@ -175,11 +186,15 @@ class PostgresSession(SourceSession):
 
     def fetch_head(self) -> LogOffset:
         with self._pool.acquire_reserved() as connection:
-            return (self._generation, fetch_head_lsn(connection))
+            lsn = fetch_head_lsn(connection)
+        self._gate.add_head(lsn)
+        return (self._generation, lsn)
+
+    def describe_unknown_lag(self) -> str:
+        return self._primary_monitor.describe_unknown_lag()
 
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
         with self._context.meter.attribute_to("backfill"), self._pool.acquire() as connection:
-            wait_until_visible(connection, _decode_token(start).invisible_xids)
             return backfill.plan_chunks(
                 connection, table, self._monitor.schema.catalog, self._request.chunk_row_count
             )
@@ -192,7 +207,7 @@ class PostgresSession(SourceSession):
 
     def retain_history(self, oldest_offset: LogOffset | None) -> LogOffset | None:
         oldest_lsn = oldest_offset and max(oldest_offset, (self._generation, 0))[1]
-        start_lsn = self._keeper.retain_history(oldest_lsn, self._lsn, self._invisible_xids)
+        start_lsn = self._keeper.retain_history(oldest_lsn, self._lsn)
         return None if start_lsn is None else (self._generation, start_lsn)
 
     def look_up_rows(self, table: TableSchema, keys: pa.Table, position: Position) -> pa.Table:
@@ -204,13 +219,9 @@ class PostgresSession(SourceSession):
             return self._lookups.read_page(table, token, position)
 
     def create_checksums(self, table: TableSchema, start: Checkpoint) -> PostgresChecksums:
-        with self._pool.acquire() as connection:
-            wait_until_visible(connection, _decode_token(start).invisible_xids)
         return PostgresChecksums(self._pool, table, self._request.chunk_row_count, self._get_catalog)
 
     def create_snapshot(self, table: TableSchema, start: Checkpoint) -> KeylessSnapshot:
-        with self._pool.acquire() as connection:
-            wait_until_visible(connection, _decode_token(start).invisible_xids)
         return KeylessSnapshot(
             self._pool, self._create_scan_decoder(table), self._get_catalog, self._spools[table.name]
         )
@@ -220,7 +231,7 @@ class PostgresSession(SourceSession):
             return False
         moved_rows = self._moved_rows.get(table.name)
         with translate_errors(self._context):
-            if moved_rows and not moved_rows.try_end_backfill(self._pool, self._invisible_xids):
+            if moved_rows and not moved_rows.try_end_backfill(self._pool):
                 return False
         self._partition_log.backfilling_tables.discard(table.name)
         self._spools.pop(table.name, None)
@@ -234,11 +245,8 @@ class PostgresSession(SourceSession):
         self._pool.close()
         self._resources.close()
 
-    def _start_capture(self, connection: Connection) -> None:
+    def _start_capture(self, connection: Connection, state: SessionState) -> None:
         request = self._request
-        state = SessionState(_STATE_VERSION, CapturedSchema(), {})
-        if self._stored_state:
-            state = msgspec.msgpack.decode(self._stored_state, type=SessionState)
         stored_columns, stored_oids = state.schema.columns, _list_membership_oids(state.schema)
         remove_unpublishable_tables(connection, request.tables)
         replication = (
@@ -295,9 +303,8 @@ class PostgresSession(SourceSession):
     def _resume_slot(self, connection: Connection, state: SessionState) -> Connection:
         """Check that the log continues from the checkpoint. Return the replication connection."""
         assert self._request.checkpoint
-        token = _decode_token(self._request.checkpoint)
-        self._invisible_xids, self._last_begin = token.invisible_xids, token.last_begin
-        self._marker = token.marker
+        token = msgspec.msgpack.decode(self._request.checkpoint.resume_token, type=ResumeToken)
+        self._last_begin, self._marker = token.last_begin, token.marker
         replication = self._resources.enter_context(closing(connect_replication(self._pool)))
         self._log_identity, end_lsn = slot.identify_log(replication)
         if has_several_hosts(self._context):
@@ -310,6 +317,7 @@ class PostgresSession(SourceSession):
         self._deferred.check_prerequisites(connection, state.schema.catalog)
         slot.release_slot(connection)
         check_restore(self._pool, connection, replication, self._lsn, self._last_begin, self._marker)
+        wait_until_visible(connection, token.invisible_xids)
         if replication.closed:
             replication = self._resources.enter_context(closing(connect_replication(self._pool)))
         self._publish_tables(connection)
@@ -335,6 +343,18 @@ class PostgresSession(SourceSession):
         if passed_lsns := {lsn for lsn in self._monitor.decoder_restart_lsns if lsn <= self._lsn}:
             self._log.restart_decoding()
             self._monitor.decoder_restart_lsns -= passed_lsns
+
+    def _take_part(self, duration: float) -> LogPart | None:
+        """Return the next part, which ends at the last position in it that a truncation leaves exact."""
+        if (part := self._delayed_parts.pop() if self._delayed_parts else self._read_part(duration)) is None:
+            return None
+        for lsn in self._monitor.list_split_lsns(max(self._lsn, get_commit_lsn(self._last_begin))):
+            if lsn == part.lsn:
+                break
+            if parts := part.split_at(lsn):
+                self._delayed_parts.append(parts[1])
+                return parts[0]
+        return part
 
     def _read_part(self, duration: float) -> LogPart | None:
         """End a part soon after a new marker, before further DDL can postpone the checkpoint again."""
@@ -376,8 +396,6 @@ class PostgresSession(SourceSession):
     ) -> tuple[dict[str, Changes], dict[str, LoggedChanges]]:
         """Return by table the changes that views need, and all changes."""
         xids = snapshot.widen_xids(messages.read_xids())
-        candidates = np.concatenate([np.array(self._invisible_xids, np.int64), xids])
-        self._invisible_xids = candidates[~snapshot.is_visible(candidates)].tolist()
         xids = np.concatenate([[self._current_xid], xids])
         self._current_xid = int(xids[-1])
         self._last_begin = messages.read_begin(-1) or self._last_begin
@@ -454,9 +472,7 @@ class PostgresSession(SourceSession):
             )
             if is_spooled and name not in self._spools:
                 self._spools[name] = ChangeSpool(self._lsn)
-        token = ResumeToken(
-            _FORMAT_VERSION, self._log_identity, self._invisible_xids, self._last_begin, self._marker
-        )
+        token = ResumeToken(_FORMAT_VERSION, self._log_identity, [], self._last_begin, self._marker)
         position = Position(self._generation, self._lsn, format_lsn(self._lsn))
         self._checkpoint = Checkpoint(position, msgspec.msgpack.encode(token))
         inexact_keys = {name: moved_rows.list_keys() for name, moved_rows in self._moved_rows.items()}
@@ -467,6 +483,7 @@ class PostgresSession(SourceSession):
                 inexact_keys,
                 sorted(self._deferred.errors),
                 self._blocked.writer_xids,
+                self._primary_monitor.get_standby_states(),
             )
         )
         state_update = None if state == self._stored_state else StateUpdate(state, is_snapshot=True)
@@ -479,7 +496,3 @@ def _list_membership_oids(schema: CapturedSchema) -> set[tuple[str, int]]:
     """Return each captured table's row in the publication, which a change of its filter replaces."""
     memberships = {name: schema.catalog.tables[name].membership for name in schema.columns}
     return {(name, membership.oid if membership else 0) for name, membership in memberships.items()}
-
-
-def _decode_token(checkpoint: Checkpoint) -> ResumeToken:
-    return msgspec.msgpack.decode(checkpoint.resume_token, type=ResumeToken)

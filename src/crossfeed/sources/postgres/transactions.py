@@ -18,7 +18,7 @@ from crossfeed.sources.postgres.kernels import Integers
 # The log offers only flushed records, and an idle server may not flush its last ones for a long time. The
 # commit of an empty logical message flushes them.
 _BARRIER = "pg_logical_emit_message(true, 'crossfeed', '')"
-_HEAD_QUERY = f"""
+HEAD_QUERY = f"""
 SELECT CASE WHEN inserted <= pg_current_wal_flush_lsn() THEN inserted ELSE {_BARRIER} END::text
 FROM pg_current_wal_insert_lsn() AS inserted
 """
@@ -43,7 +43,7 @@ def format_lsn(lsn: int) -> str:
 
 def fetch_head_lsn(connection: Connection) -> int:
     """Return an LSN that the log will reach promptly, at or past every commit that is visible now."""
-    return parse_lsn(connection.query(_HEAD_QUERY)[0][0])
+    return parse_lsn(connection.query(HEAD_QUERY)[0][0])
 
 
 def fetch_flush_lsn(connection: Connection) -> int:

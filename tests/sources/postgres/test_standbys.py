@@ -1,0 +1,164 @@
+"""The URL's other hosts: the wait for their flush, and the lag while one of them may be the primary."""
+
+import contextlib
+import math
+import time
+
+import pytest
+
+from crossfeed.sources.postgres import commit_gate, primary_monitor
+from crossfeed.testbed.proxy import Proxy
+from crossfeed.testbed.servers import PostgresServer
+from crossfeed.testbed.servers.ports import LOOPBACK_HOST
+from tests.rebuild.support import Shop
+from tests.sources.postgres.database import Database, create_postgres_source, create_standby
+from tests.waiting import wait_until
+
+READERS = pytest.mark.parametrize("settings", [{}, {"egress_cost_per_gb": 0.09}], ids=["stream", "poll"])
+
+
+class ServerPair:
+    """The standby reaches the primary through `replication_proxy`, and capture reaches it by `query_proxy`."""
+
+    def __init__(self, resources, directory):
+        self.primary_server = resources.enter_context(PostgresServer(directory / "primary"))
+        self.primary = resources.enter_context(Database(self.primary_server.url))
+        self.primary.create_orders()
+        self.primary.execute("""
+            CREATE ROLE capture LOGIN REPLICATION; GRANT CREATE ON DATABASE postgres TO capture;
+            ALTER TABLE orders OWNER TO capture""")
+        self.replication_proxy = resources.enter_context(Proxy(self.primary_server.port))
+        self.standby_server = create_standby(self.primary, directory / "standby")
+        self.standby_server.settings |= {
+            "primary_conninfo": self.replication_proxy.rewrite_url(self.primary.url),
+            "wal_retrieve_retry_interval": "100ms",
+        }
+        resources.enter_context(self.standby_server)
+        self.standby = resources.enter_context(Database(self.standby_server.url))
+        self.query_proxy = resources.enter_context(Proxy(self.standby_server.port))
+        self.standby_name = f"{LOOPBACK_HOST}:{self.query_proxy.port}"
+        self.url = (
+            f"postgresql://capture@{LOOPBACK_HOST}:{self.primary_server.port},{self.standby_name}/postgres"
+        )
+        wait_until(lambda: self.primary.fetch_value("SELECT count(replay_lsn) FROM pg_stat_replication"))
+
+    def replicate(self, **settings):
+        return self.primary.replicate("orders", source=create_postgres_source(self.url, **settings))
+
+
+@pytest.fixture
+def pair(tmp_path, monkeypatch):
+    monkeypatch.setattr(primary_monitor, "_PROBE_INTERVAL_SECONDS", 0.2)
+    monkeypatch.setattr("crossfeed.sources.waits.REPORT_DELAY", 0)
+    with contextlib.ExitStack() as resources:
+        yield ServerPair(resources, tmp_path)
+
+
+def describe_waits(replica):
+    return replica.source.context.waits.describe_overdue() or ""
+
+
+def read_for(replica, seconds):
+    deadline = time.monotonic() + seconds
+    replica.read_until(lambda: time.monotonic() > deadline)
+
+
+@READERS
+def test_published_commit_survives_a_failover_to_a_late_standby(pair, settings):
+    with pair.replicate(**settings) as replica:
+        pair.primary.execute("INSERT INTO orders VALUES (101)")
+        pair.primary.assert_replicated(replica)
+        pair.replication_proxy.cut("blackhole")
+        pair.primary.execute("INSERT INTO orders VALUES (102)")
+        read_for(replica, 3)
+        assert f"standby {pair.standby_name} to flush" in describe_waits(replica)
+    pair.primary_server.kill()
+    pair.standby.execute("SELECT pg_promote()")
+    assert replica.rows["orders"] == pair.standby.read_rows(replica.tables["orders"])
+
+
+def test_log_does_not_pass_a_chunk_with_a_commit_that_the_standby_lacks(pair):
+    with pair.replicate() as replica:
+        table = replica.tables["orders"]
+        [descriptor] = replica.session.plan_backfill(table, replica.checkpoint)
+        pair.replication_proxy.cut("reset")
+        pair.primary.execute("INSERT INTO orders VALUES (101)")
+        chunk = replica.session.read_chunk(table, descriptor)
+        replica.reopen()
+        for _ in range(20):
+            replica.read_batch()
+        assert replica.checkpoint.position.log_offset < chunk.high_offset
+        pair.replication_proxy.restore()
+        pair.primary.assert_replicated(replica)
+
+
+@READERS
+def test_late_standby_is_skipped_until_it_has_caught_up(pair, monkeypatch, settings):
+    with pair.replicate(**settings) as replica:
+        with monkeypatch.context() as patch:
+            patch.setattr(commit_gate, "STANDBY_TIMEOUT_SECONDS", 0.5)
+            pair.replication_proxy.cut("reset")
+            pair.primary.execute("INSERT INTO orders VALUES (101)")
+            pair.primary.assert_replicated(replica)
+        monkeypatch.setattr(commit_gate, "STANDBY_TIMEOUT_SECONDS", math.inf)
+        replica.reopen()  # The next session does not wait for it again.
+        pair.primary.execute("INSERT INTO orders VALUES (102)")
+        pair.primary.assert_replicated(replica)
+        assert f"standby {pair.standby_name} to catch up" in describe_waits(replica)
+        assert not replica.session.describe_unknown_lag()
+
+        pair.replication_proxy.restore()
+        replica.read_until(lambda: not describe_waits(replica))
+        pair.replication_proxy.cut("reset")
+        pair.primary.execute("INSERT INTO orders VALUES (103)")
+        read_for(replica, 2)
+        assert (103,) not in replica.rows["orders"]
+
+
+@pytest.mark.parametrize("has_monitor_role", [False, True])
+def test_unreachable_standby_that_streams_is_awaited_and_leaves_the_lag_known(pair, has_monitor_role):
+    if has_monitor_role:  # Otherwise capture must learn the standby's slot first.
+        pair.primary.execute("GRANT pg_monitor TO capture")
+        pair.query_proxy.cut("reset")
+    with pair.replicate() as replica:
+        pair.query_proxy.cut("reset")
+        read_for(replica, 1)
+        pair.primary.execute("INSERT INTO orders VALUES (101)")
+        pair.primary.assert_replicated(replica)
+        replica.read_until(lambda: not (replica.session.describe_unknown_lag() or describe_waits(replica)))
+
+        pair.replication_proxy.cut("blackhole")  # The WAL sender remains.
+        wait_until(replica.session.describe_unknown_lag, timeout=30)
+        pair.primary.execute("INSERT INTO orders VALUES (102)")
+        read_for(replica, 1)
+        assert (102,) not in replica.rows["orders"]
+
+
+def test_former_primary_has_an_unknown_lag_while_the_new_one_is_unreachable(pair):
+    pair.query_proxy.cut("reset")
+    pair.standby.execute("SELECT pg_promote()")
+    pair.standby.execute("INSERT INTO orders VALUES (101)")
+    with pair.replicate() as replica:
+        assert pair.standby_name in replica.session.describe_unknown_lag()
+
+
+def test_connection_limit_of_the_primary_leaves_the_lag_known(pair):
+    with pair.replicate() as replica:
+        pair.primary.execute("ALTER ROLE capture CONNECTION LIMIT 0")
+        read_for(replica, 1)
+        assert not replica.session.describe_unknown_lag()
+
+
+def test_dead_standby_stops_neither_a_view_nor_wait_for(pair, tmp_path):
+    shop = Shop(pair.primary.url, tmp_path)
+    shop.source_url, shop.views = pair.url, {"ids": "SELECT id FROM shop.orders"}
+    shop.write_config()
+    pair.standby_server.kill()
+    with shop.pipeline as pipeline:
+        pipeline.wait_for_status("ids", "lagging", pair.standby_name)
+        assert pipeline.query("SELECT lag_seconds FROM crossfeed.positions") == [(math.inf,)]
+        shop.execute("INSERT INTO orders VALUES (101)")
+        assert pipeline.query("SELECT crossfeed.wait_for('shop')")
+        assert pipeline.query("SELECT max(id) FROM ids") == [(101,)]
+        pair.standby_server.start()
+        shop.wait_until_exact()
