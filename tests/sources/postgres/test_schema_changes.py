@@ -359,9 +359,7 @@ def test_late_log_has_checkpoints_with_a_truncation_in_every_batch(orders, state
             orders.execute(f"{statement}; INSERT INTO orders VALUES ({key}, 0)")
             deliver_parts(replica, parts)
             if key:  # The checkpoint follows the previous truncation, and precedes the update in `parts`.
-                assert [(row["id"], row["amount"]) for row in replica.rows["orders"].values()] == [
-                    (key - 1, 0)
-                ]
+                assert list(replica.rows["orders"].values()) == [{"id": key - 1, "amount": 0, "note": None}]
         orders.assert_replicated(replica)
 
 

@@ -18,7 +18,7 @@ READERS = pytest.mark.parametrize("settings", [{}, {"egress_cost_per_gb": 0.09}]
 
 
 class ServerPair:
-    """The standby reaches the primary through `replication_proxy`, and capture reaches it by `query_proxy`."""
+    """The standby streams through `replication_proxy`, and capture queries it through `query_proxy`."""
 
     def __init__(self, resources, directory):
         self.primary_server = resources.enter_context(PostgresServer(directory / "primary"))

@@ -55,7 +55,7 @@ def test_later_setting_does_not_let_capture_confirm_a_commit(primary):
 
 
 @pytest.mark.parametrize(
-    ("settings", "statement", "seconds"),
+    ("settings", "sql", "seconds"),
     [
         ({}, "INSERT INTO orders VALUES (101)", 12),  # Longer than the WAL sender's timeout.
         ({"egress_cost_per_gb": 0.09}, "INSERT INTO orders VALUES (101)", 3),
@@ -63,14 +63,14 @@ def test_later_setting_does_not_let_capture_confirm_a_commit(primary):
     ],
     ids=["stream", "poll", "large"],
 )
-def test_commit_that_no_synchronous_standby_has_confirmed_is_not_served(
-    primary, settings, statement, seconds
-):
+def test_commit_that_no_synchronous_standby_has_confirmed_is_not_served(primary, settings, sql, seconds):
     with primary.replicate("orders", source=create_postgres_source(primary.url, **settings)) as replica:
-        with primary.hold_commit_invisible(statement):
+        primary.execute("DELETE FROM orders WHERE id = 1")  # A confirmed commit in the same part of the log.
+        with primary.hold_commit_invisible(sql):
             deadline = time.monotonic() + seconds
             while time.monotonic() < deadline:
                 replica.read_batch()
+            replica.read_until(lambda: (1,) not in replica.rows["orders"])
             assert replica.rows["orders"] == primary.read_rows(replica.tables["orders"])
         primary.assert_replicated(replica)
         assert (101,) in replica.rows["orders"]

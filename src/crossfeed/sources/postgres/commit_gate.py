@@ -22,7 +22,10 @@ _MIN_POLL_INTERVAL_SECONDS = 0.002
 
 
 class CommitGate:
+    """`blocked_lsn` is the commit LSN of the first transaction that outlasted the latest failed wait."""
+
     def __init__(self, pool: ConnectionPool, monitor: PrimaryMonitor) -> None:
+        self.blocked_lsn = 0
         self._pool = pool
         self._monitor = monitor
         self._heads: deque[tuple[float, int]] = deque(maxlen=1000)
@@ -39,16 +42,17 @@ class CommitGate:
         started_at = self._started_at = self._started_at or time.monotonic()
         xids = snapshot.widen_xids(part.messages.read_xids())
         while True:
-            xids = xids[~snapshot.is_visible(xids)]
-            subject = _describe_commit(xids) or self._poll_standbys(part.lsn, started_at)
+            invisible_xids = xids[is_invisible := ~snapshot.is_visible(xids)]
+            subject = _describe_commit(invisible_xids) or self._poll_standbys(part.lsn, started_at)
             self._pool.context.waits.set_wait("commit", subject)
             if not subject:
                 break
             now = time.monotonic()
             interval = max((now - started_at) / 2, _MIN_POLL_INTERVAL_SECONDS)
             if self._pool.cancelled.wait(min(interval, deadline - now)) or now + interval >= deadline:
+                self.blocked_lsn = int(next(iter(part.messages.read_commit_lsns()[is_invisible]), 0))
                 return False
-            if len(xids):
+            if len(invisible_xids):
                 with self._pool.acquire_reserved() as connection:
                     snapshot = fetch_snapshot(connection)
         self._started_at = None
@@ -78,7 +82,7 @@ class CommitGate:
         if time.monotonic() < deadline:
             return f"standby {', '.join(host.name for host in late_hosts)} to flush the log"
         for host in late_hosts:
-            host.is_awaited = False
+            host.missed_lsn, host.is_awaited = lsn, False
         return None
 
     def _has_flushed(self, host: UrlHost, lsn: int) -> bool:

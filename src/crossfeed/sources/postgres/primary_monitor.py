@@ -91,7 +91,7 @@ class PrimaryMonitor:
             if host.is_unreachable:
                 lsn = host.fetch_sender_lsn(self.list_standbys())
                 has_sender |= lsn is not None
-            has_caught_up = lsn is not None and lsn >= self._previous_lsn
+            has_caught_up = lsn is not None and lsn >= max(self._previous_lsn, host.missed_lsn)
             host.is_lost = host.is_unreachable and not has_caught_up
             # The first probe has no LSN to compare with.
             if has_caught_up and (self._previous_lsn or host.is_new):

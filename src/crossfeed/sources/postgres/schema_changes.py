@@ -155,6 +155,7 @@ class SchemaMonitor:
         decoder_restart_lsns: If so, decoding must start again once the log has passed each of these.
         detaching_xid: If so, a transaction that has tried to detach a partition during the session. A decoder
             that has streamed it omits that partition after a rollback. A new one skips the transaction.
+        childless_lsns: Ascending LSNs that are exact even within `CapturedSchema.truncation_ranges`.
     """
 
     def __init__(self, connection: Connection, tables: Sequence[TableSchema], schema: CapturedSchema) -> None:
@@ -168,9 +169,9 @@ class SchemaMonitor:
         self.has_stale_decoder = connection.info.server_version < _ATTACH_INVALIDATION_VERSION
         self.decoder_restart_lsns: set[int] = set()
         self.detaching_xid: int | None = None
+        self.childless_lsns: list[int] = []
         self._removed_oids: set[int] = set()
         self._probe = InvalidationProbe()
-        self._childless_lsns: list[int] = []  # Exact, even within `truncation_ranges`.
         self._read_at = float("-inf")
         self._log_lsn = 0
         self._verified_lsn = 0  # The accepted catalog shows all DDL that committed before it.
@@ -248,14 +249,12 @@ class SchemaMonitor:
     def allows_checkpoint(self, lsn: int) -> bool:
         """Return whether the tables' rows are known at `lsn`, which has passed `min_checkpoint_lsn`."""
         schema = self.schema
-        ranges = schema.rename_ranges + ([] if lsn in self._childless_lsns else schema.truncation_ranges)
+        ranges = schema.rename_ranges + ([] if lsn in self.childless_lsns else schema.truncation_ranges)
         return not (self.attachments or any(start < lsn < end for start, end in ranges))
 
-    def list_split_lsns(self, min_lsn: int) -> list[int]:
-        """Return the LSNs after `min_lsn`, latest first, at which a part should end for a checkpoint."""
-        if self.attachments or self.decoder_restart_lsns:  # These need the session to be at the reader's LSN.
-            return []
-        return [lsn for lsn in reversed(self._childless_lsns) if lsn > min_lsn]
+    def allows_split(self) -> bool:
+        """Return whether the session may stop before the LSN that its reader has reached."""
+        return not (self.attachments or self.decoder_restart_lsns)
 
     def is_reading_due(self) -> bool:
         """Return whether to read the catalog although the log is idle, so that no pause arises."""
@@ -314,7 +313,7 @@ class SchemaMonitor:
         schema.added_until = {oid: end for oid, end in schema.added_until.items() if end > lsn}
         schema.rename_ranges = [(start, end) for start, end in schema.rename_ranges if end > lsn]
         schema.truncation_ranges = [(start, end) for start, end in schema.truncation_ranges if end > lsn]
-        self._childless_lsns = [item for item in self._childless_lsns if item >= lsn]
+        self.childless_lsns = [item for item in self.childless_lsns if item >= lsn]
         for name in gaps:
             self._forget_empty_partitions(name)
         self.gaps, self.has_unlogged_changes, self._removed_oids = {}, False, set()
@@ -505,7 +504,7 @@ class SchemaMonitor:
         head_lsn, is_childless = probe_childless_lsn(connection, oids)
         self.schema.truncation_ranges.append((self._verified_lsn, head_lsn))
         if is_childless:
-            self._childless_lsns.append(head_lsn)
+            self.childless_lsns.append(head_lsn)
 
     def _may_have_missed_child(self, old: CatalogRelation, new: CatalogRelation) -> bool:
         """Return whether an ordinary table's first child may have joined and left between two readings.

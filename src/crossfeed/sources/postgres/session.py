@@ -345,13 +345,14 @@ class PostgresSession(SourceSession):
             self._monitor.decoder_restart_lsns -= passed_lsns
 
     def _take_part(self, duration: float) -> LogPart | None:
-        """Return the next part, which ends at the last position in it that a truncation leaves exact."""
+        """Return the next part, split before an invisible commit or at a childless LSN."""
         if (part := self._delayed_parts.pop() if self._delayed_parts else self._read_part(duration)) is None:
             return None
-        for lsn in self._monitor.list_split_lsns(max(self._lsn, get_commit_lsn(self._last_begin))):
-            if lsn == part.lsn:
+        passed_lsn = max(self._lsn, get_commit_lsn(self._last_begin))
+        for lsn in (self._gate.blocked_lsn, *reversed(self._monitor.childless_lsns)):
+            if lsn == part.lsn or not self._monitor.allows_split():
                 break
-            if parts := part.split_at(lsn):
+            if lsn > passed_lsn and (parts := part.split_at(lsn)):
                 self._delayed_parts.append(parts[1])
                 return parts[0]
         return part

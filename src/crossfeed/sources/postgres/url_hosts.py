@@ -52,6 +52,7 @@ class UrlHost:
         addresses: The libpq parameters that select each address, as of the last `resolve_addresses`.
         is_primary: Whether it has led to the pool's server.
         is_awaited: Whether a position is published only after this host has flushed it.
+        missed_lsn: The last LSN that was published after a timeout of the wait for this host.
         is_unreachable: Whether it failed to answer the last probe.
         is_lost: Whether it is unreachable and does not stream from the primary, so may have been promoted.
         slot_name: Its `primary_slot_name`, once it has answered.
@@ -65,6 +66,7 @@ class UrlHost:
         self.is_new = self.name not in states
         self.is_awaited, self.slot_name = state.is_awaited, state.slot_name
         self.is_primary = self.is_unreachable = self.is_lost = False
+        self.missed_lsn = 0
         self.addresses: list[dict[str, str]] = []
         self._pool = pool
         self._parameters = parameters
