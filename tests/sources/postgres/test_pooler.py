@@ -24,6 +24,7 @@ def test_connector_refuses_a_pooler_and_keeps_its_session_unchanged(
         expected_session = execute_sql(pooler.url, SESSION_QUERY)
         with pytest.raises(ConfigError, match="connection pooler"):
             create_postgres_source(pooler.url).fetch_identity([])
+        assert create_postgres_source(pooler.url).list_server_urls() == []
         assert execute_sql(pooler.url, SESSION_QUERY) == expected_session
 
 

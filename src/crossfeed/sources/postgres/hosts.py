@@ -1,5 +1,6 @@
 """The hosts of a URL on which the pipeline may have created a slot."""
 
+import logging
 import re
 import threading
 
@@ -9,10 +10,14 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.postgres.connection import has_several_hosts, probe_server
+from crossfeed.sources.postgres.names import get_object_name
+from crossfeed.sources.postgres.pooler import PoolerError
+
+_logger = logging.getLogger(__name__)
 
 
 def list_server_urls(context: ShardContext) -> list[str]:
-    """Return a connection string for each host, unless it is a standby or lacks the database.
+    """Return a connection string for each host, unless it is a standby or a pooler, or lacks the database.
 
     A standby's slot may be the failover copy of the one in use. DROP DATABASE also drops the slots.
     """
@@ -20,6 +25,14 @@ def list_server_urls(context: ShardContext) -> list[str]:
     def may_have_slot(address: dict[str, str]) -> bool:
         try:
             return bool(probe_server(context, threading.Event(), target_session_attrs="any", **address)[0])
+        except PoolerError:  # No retry can get through it.
+            _logger.warning(
+                "a previous URL of %s leads to a pooler. Unless the current one leads to the same database, "
+                "drop the slot and the publication named %s there",
+                context.label,
+                get_object_name(context),
+            )
+            return False
         except (CrossfeedError, psycopg.Error) as error:
             return not re.search('database ".*" does not exist', str(error))
 

@@ -21,8 +21,12 @@ def add_token(options: str) -> tuple[str, str]:
     return token, f"{options} -c {TOKEN_SETTING}={token}".lstrip()
 
 
-def build_pooler_error(label: str) -> ConfigError:
-    return ConfigError(
+class PoolerError(ConfigError):
+    """The URL leads to a connection pooler."""
+
+
+def build_pooler_error(label: str) -> PoolerError:
+    return PoolerError(
         f"{label}: the URL leads to a connection pooler, such as PgBouncer, whose other clients would "
         "inherit Crossfeed's session settings and temporary replication slots",
         "Give the source's URL the host and port of the server itself, or of a TCP proxy.",
