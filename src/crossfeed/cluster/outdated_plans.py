@@ -14,7 +14,9 @@ from crossfeed.model.plan import Plan
 from crossfeed.planner.dimensions import find_range_inputs
 from crossfeed.storage.records import ViewDefinition
 
-PLANNER_VERSION = 1
+PLANNER_VERSION = 2
+# A stored plan has `FLOAT` for `real` too. A column's type follows an apostrophe, so it does not match.
+_BARE_CAST_PATTERN = re.compile(r'[ (.]"?(float\b|(numeric|decimal|dec)\b(?!"?\())', re.IGNORECASE)
 _NESTING_PATTERN = re.compile(r'\[]|list_value|list_pack|array_value|struct_|\brow"?\(')
 _MAX_ID_FACTOR = 1 << 16  # Each nested union multiplied the row ids by its number of inputs.
 
@@ -23,12 +25,24 @@ def has_outdated_plan(definition: ViewDefinition) -> bool:
     if definition.planner_version >= PLANNER_VERSION:
         return False
     plan = definition.plan
+    return (
+        bool(_BARE_CAST_PATTERN.search(repr(plan)))
+        or _may_lack_padding(plan)
+        or (definition.planner_version < 1 and _has_version_0_fault(plan))
+    )
+
+
+def _may_lack_padding(plan: Plan) -> bool:
+    columns = (column for mirror in plan.mirrors for column in mirror.table.columns)
+    return any(item.source_type and item.source_type.kind == "char" for item in columns)
+
+
+def _has_version_0_fault(plan: Plan) -> bool:
     columns = [column for mirror in plan.mirrors for column in mirror.table.columns]
     return (
         bool(re.search("json|->", repr(plan), re.IGNORECASE))  # Conversions changed numbers, also of text.
         or math.prod(len(item.inputs) for item in plan.stages if isinstance(item, UnionAll)) > _MAX_ID_FACTOR
         or bool(plan.binding and re.search(r"TRY\(|DECIMAL\(38", repr(plan)))  # Failures went unnoticed.
-        or any(item.source_type and item.source_type.kind == "char" for item in columns)  # Wrong padding.
         or any(isinstance(item, TopRows) for item in plan.stages)  # Row ids broke ties.
         or any(isinstance(item, Aggregate) for item in plan.stages)  # Names in HAVING, and outer columns.
         or any(join.condition for stage in plan.join_stages for join in stage.joins)  # Repeated rows.

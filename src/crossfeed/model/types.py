@@ -59,7 +59,7 @@ class SourceType(msgspec.Struct, frozen=True, omit_defaults=True):
         is_turkic: Whether that `lower` maps `I` to a dotless `i`.
         length: The `n` of a `char(n)`.
         is_padded: Whether each value of a `char` has its own padding, as in a `UNION` of several lengths
-            or a `bpchar` without a length. A view's column never has.
+            or a `bpchar` without a length.
     """
 
     kind: Literal["citext", "enum", "char", "numeric", "collated", "other"]

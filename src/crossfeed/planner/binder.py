@@ -24,7 +24,7 @@ from crossfeed.planner.scalar import Scalar, Variable, cast_scalar
 from crossfeed.planner.scope import Scope, ScopeColumn
 from crossfeed.planner.source_types.comparisons import resolve_union_type
 from crossfeed.planner.source_types.nesting import NestedType, merge_types
-from crossfeed.planner.source_types.numerics import NUMERIC, STAND_IN_TYPE
+from crossfeed.planner.source_types.numerics import FIXED_SCALE_PATTERN, NUMERIC, STAND_IN_TYPE
 from crossfeed.planner.source_types.padding import PADDED_CHAR, add_padding, strip_padding
 from crossfeed.planner.source_types.rewriter import ExpressionRewriter
 from crossfeed.planner.source_types.terms import Term, TermBuilder
@@ -72,7 +72,11 @@ class Binder:
         self.rewriter.unread_variables = set() if mirrors else None
 
     def bind_view(self, view_name: str) -> Query:
-        return self._strip_outputs(self._bind_named_view(view_name))
+        """Only a scalar is served as `character`. A list is served as text, so it loses its padding."""
+        query = self._bind_named_view(view_name)
+        return self._strip_outputs(
+            query, [i for i, (_, v) in enumerate(query.outputs) if v.type == "VARCHAR"]
+        )
 
     def _strip_outputs(self, query: Query, kept_indexes: Sequence[int] = ()) -> Query:
         """Return `query` without the padding of its outputs, except those at `kept_indexes`."""
@@ -168,6 +172,15 @@ class Binder:
     def _bind_union(self, node: Node, branches: Sequence[Query]) -> Query:
         stub = node | {"children": [branch.stub for branch in branches]}
         columns, union_types = self._describe_stub(stub), []
+        if self.rewriter.has_source_types:  # A rewritten expression can have another type than its stub.
+            branches = self._convert_to_numerics(branches)
+            outputs_sql = (
+                build_empty_query(
+                    [Column(c.name, _get_stub_type(v)) for c, (_, v) in zip(columns, b.outputs, strict=True)]
+                )
+                for b in branches
+            )
+            columns = self._sandbox.describe_query(" UNION ALL ".join(outputs_sql))
         for index, column in enumerate(columns):
             values = [branch.outputs[index][1] for branch in branches]
             source_types = {value.source_type for value in values if value.type != NULL_TYPE}
@@ -209,6 +222,22 @@ class Binder:
         return Query(
             Block((rows,)), tuple(outputs), node | {"children": [item.syntax for item in branches]}, stub
         )
+
+    def _convert_to_numerics(self, branches: Sequence[Query]) -> list[Query]:
+        """Convert each integer or `DECIMAL` output that is a plain `numeric` in another of `branches`."""
+
+        def convert_term(builder: TermBuilder, term: Term) -> Term:
+            return builder.build_term("numeric_input(CAST($1 AS VARCHAR))", term, source_type=NUMERIC)
+
+        indexes = {i for b in branches for i, (_, v) in enumerate(b.outputs) if v.source_type == NUMERIC}
+        return [
+            self._convert_outputs(
+                branch,
+                [i for i in indexes if FIXED_SCALE_PATTERN.fullmatch(branch.outputs[i][1].type)],
+                convert_term,
+            )
+            for branch in branches
+        ]
 
     def _bind_tables(self, node: Node, common_tables: Mapping[str, _CommonTable]) -> UnboundJoin | FromItem:
         if node["type"] == "JOIN":

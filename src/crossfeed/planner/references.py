@@ -11,6 +11,7 @@ from crossfeed.model.errors import ConfigError
 from crossfeed.model.types import quote_identifier
 from crossfeed.planner.restrictions import check_query
 from crossfeed.planner.sandbox import Sandbox
+from crossfeed.planner.source_types.bare_casts import widen_float_types
 from crossfeed.planner.syntax import (
     Node,
     find_view_name,
@@ -71,6 +72,7 @@ def parse_views(view_name: str, view_sql: Mapping[str, str], sandbox: Sandbox) -
         with name_view_in_errors(name):
             query = sandbox.parse_query(view_sql[name])
             check_query(query)
+            widen_float_types(query, view_sql[name])
             for path in _find_table_paths(query, frozenset()):
                 if len(path) == 1:
                     parse_view(find_view_name(path[0], view_sql), (*readers, name))

@@ -27,7 +27,7 @@ def test_scans_log_lookups_and_checksums_keep_trailing_spaces(create_database, e
     assert_nothing_is_fetched(database.source, table, rows)
 
 
-def test_only_patterns_see_trailing_spaces(database):
+def test_patterns_see_trailing_spaces_and_comparisons_ignore_them(database):
     load_pairs(database, "bpchar", ["", " ", "q", "q ", "q  ", "r "])
     comparisons = [item.format("'q '", "'r'") for item in EQUALITIES + ORDERINGS]
     others = ["a LIKE 'q_'", "a ~ 'q$'", "list[1] LIKE 'q_'", "list[1] = a", "length(a)", "'q' LIKE a"]
@@ -40,3 +40,23 @@ def test_nondeterministic_collation_ignores_trailing_spaces(database):
     )
     load_pairs(database, "bpchar COLLATE ci", ["q", "Q "])
     assert_same_results(database, ["a = b", "list[1] = a"])
+
+
+@pytest.mark.parametrize("column_type", ["char(4)", "bpchar"])
+def test_functions_that_format_any_type_see_the_padding(database, column_type):
+    load_pairs(database, column_type, ["", "q", "é ", "abcd"])
+    expressions = [
+        "concat(a, '|', b)",
+        "concat_ws('|', a, id, b)",
+        "array_to_string(list, '|')",
+        "to_json(a)",
+    ]
+    expressions += ["array_to_json(list)", "a || b", "concat(a::text, '|')", "concat(coalesce(a, 'x'), '|')"]
+    expressions += [
+        ("printf('%s|', a)", "CASE WHEN a IS NOT NULL THEN format('%s|', a) END"),
+        ("format('{}|', a)", "CASE WHEN a IS NOT NULL THEN format('%s|', a) END"),
+        ("json_object('k', a)->>'k'", "json_build_object('k', a)->>'k'"),
+        ("json_array(a)", "json_build_array(a)"),
+        ("concat(list, list)[1] = a", "(list || list)[1] = a"),
+    ]
+    assert_same_results(database, expressions)

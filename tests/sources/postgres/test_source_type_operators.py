@@ -109,10 +109,14 @@ def test_each_char_value_keeps_its_own_padding(database, second_type):
             # Which of several equal values a UNION keeps, and so its padding, is unspecified.
             f"SELECT id, {'length(c)' if 'UNION SELECT' in relation else outputs} FROM ({relation}) r",
             f"SELECT count(*) FROM ({relation}) r GROUP BY c",
-            f"SELECT id, c FROM ({relation}) r",
+            f"SELECT id, {'c::text' if 'UNION SELECT' in relation else 'c'} AS c FROM ({relation}) r",
         ]:
-            expected = database.execute(sql.replace("id, c FROM", "id, c::text FROM"))
-            assert Counter(compute_rows(plan_query(database, sql), source_rows)) == Counter(expected), sql
+            plan = plan_query(database, sql)
+            length = plan.columns[-1].source_type.length if plan.columns[-1].source_type else 0
+            rows = compute_rows(plan, source_rows)
+            if length:  # The gateway pads a column that has one length.
+                rows = [(key, None if text is None else text.ljust(length)) for key, text in rows]
+            assert Counter(rows) == Counter(database.execute(sql)), sql
 
 
 def test_pattern_sees_the_trailing_spaces_of_a_bpchar_without_a_length(database):

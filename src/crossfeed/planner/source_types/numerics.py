@@ -11,8 +11,9 @@ NUMERIC = SourceType("numeric")
 STAND_IN_TYPE = "DECIMAL(38,0)"
 """The type with which DuckDB checks and names the SQL as it was written."""
 INTEGER_PATTERN = re.compile(r"U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)")
+FIXED_SCALE_PATTERN = re.compile(rf"{INTEGER_PATTERN.pattern}|DECIMAL\(\d+,\d+\)")
 
-_EXACT_TYPE_PATTERN = re.compile(rf'{INTEGER_PATTERN.pattern}|DECIMAL\(\d+,\d+\)|BIGNUM|VARCHAR|"NULL"')
+_EXACT_TYPE_PATTERN = re.compile(rf'{FIXED_SCALE_PATTERN.pattern}|BIGNUM|VARCHAR|"NULL"')
 # By the operator's name and its number of operands.
 _TEMPLATES = {
     ("+", 1): "$1",
@@ -47,11 +48,6 @@ def rewrite_arithmetic(builder: TermBuilder, node: Node, operands: list[Term]) -
         return builder.build_term(template, *texts, source_type=NUMERIC)
     if name in _TEXT_OPERATORS:
         return Term(replace_operands(node, operands))
-    if name == "OPERATOR_CAST" and (node["type_expr"]["type_name"], node["type_expr"]["children"]) == (
-        "DECIMAL",
-        [],
-    ):
-        return operands[0]  # DuckDB's NUMERIC would round to three decimal places.
     stand_ins = convert_numerics(builder, operands, f"CAST($1 AS {STAND_IN_TYPE})")
     result_type = builder.find_type(Term(replace_operands(node, stand_ins)))
     if name == "OPERATOR_CAST":

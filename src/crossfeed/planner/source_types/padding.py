@@ -1,8 +1,8 @@
-"""The padding of `char(n)`, which only patterns see.
+"""The padding of `char(n)`, which patterns and the functions that format any type see.
 
 A column is stored without it, since its type says how much there is. A choice among values of several lengths
-cannot say that, nor can a `bpchar` without a length. So their values are padded, and every other operator
-first strips them.
+cannot say that, nor can a `bpchar` without a length. So their values are padded, also in a view's
+output, and every other operator first strips them.
 """
 
 from collections.abc import Sequence
@@ -25,6 +25,11 @@ def add_padding(builder: TermBuilder, term: Term) -> Term:
     if not (term.source_type and (length := term.source_type.length)):
         return term
     return _convert_values(builder, term, f"{{0}} || repeat(' ', {length} - length({{0}}))", PADDED_CHAR)
+
+
+def convert_to_output_text(builder: TermBuilder, term: Term) -> Term:
+    """Return a `char` as text with its padding, as PostgreSQL's output function does."""
+    return replace(add_padding(builder, term), source_type=None) if term.kind == "char" else term
 
 
 def strip_padding(builder: TermBuilder, term: Term) -> Term:

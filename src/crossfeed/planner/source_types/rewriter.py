@@ -14,6 +14,7 @@ from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, Variable
 from crossfeed.planner.scope import Scope, ScopeColumn
 from crossfeed.planner.source_types import (
+    bare_casts,
     comparisons,
     json_numbers,
     list_functions,
@@ -23,7 +24,12 @@ from crossfeed.planner.source_types import (
     variants,
 )
 from crossfeed.planner.source_types.comparisons import BINARY_COLLATION, build_keys, convert_to_common_type
-from crossfeed.planner.source_types.padding import add_padding, resolve_char_type, strip_padding
+from crossfeed.planner.source_types.padding import (
+    add_padding,
+    convert_to_output_text,
+    resolve_char_type,
+    strip_padding,
+)
 from crossfeed.planner.source_types.terms import (
     Term,
     TermBuilder,
@@ -51,6 +57,7 @@ _LIST_SEARCHES = {"contains", "&&", "@>", "<@"} | {
 }
 _STRUCT_SEARCHES = {f"struct_{name}" for name in ("contains", "has", "position", "indexof")}
 _LIKE_OPERATORS = {"~~", "!~~", "~~*", "!~~*", "like_escape", "not_like_escape"}
+_FORMATTERS = {*json_numbers.CONSTRUCTORS, "concat_ws", "format", "printf", "array_to_string"}
 _SEARCHES = {"strpos", "instr"}
 _CITEXT_TEMPLATES = {
     "replace": r"regexp_replace($1, regexp_escape($2), replace($3, '\', '\\'), 'gi')",
@@ -102,6 +109,9 @@ class ExpressionRewriter:
         self._may_have_variant |= variants.mentions_variant(node)
         if self._may_have_variant:
             operands = variants.guard_json_operands(builder, node, operands)
+        if bare_casts.is_numeric_cast(node):
+            self.has_source_types = True
+            return bare_casts.rewrite_numeric_cast(builder, node, operands[0])
         if not any(term.source_type or term.reads_json for term in operands):
             return Term(replace_operands(node, operands), is_varchar=_returns_varchar(name, operands))
         self.has_source_types = True
@@ -113,6 +123,8 @@ class ExpressionRewriter:
         operands = list(map(nesting.erase_nested_type, operands))
         if name == "ARRAY_CONSTRUCTOR":
             node = builder.build_term(f"[{format_parameters(len(operands))}]", *operands).node
+        if name in _FORMATTERS or (name == "concat" and not any(term.is_list for term in operands)):
+            operands = [convert_to_output_text(builder, term) for term in operands]
         if name in json_numbers.CONSTRUCTORS:
             operands = [
                 replace(builder.build_term("CAST($1 AS JSON)", term), reads_json=True)
