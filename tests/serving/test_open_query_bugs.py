@@ -7,7 +7,7 @@ from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError
 from crossfeed.serving.store.key_index import KeyIndex
 from crossfeed.serving.watchdog import MemoryGrowthLimit
-from tests.serving.gateway import ENDLESS_ROWS, Gateway, load_view
+from tests.serving.gateway import ENDLESS_ROWS, Gateway
 from tests.serving.shards import ShardedGateway
 
 
@@ -81,17 +81,6 @@ def test_mode_accepts_an_extremum_of_constants(connection):
     assert connection.execute(sql).fetchall() == [(2,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal expressions read one grouping key")
-@pytest.mark.parametrize(
-    ("key", "positions", "expected_row"),
-    [("1", "1, 2", (1, None)), ("(SELECT min(order_id) FROM freight)", "1", (None, 0))],
-    ids=["repeated_key", "subquery"],
-)
-def test_copy_of_a_constant_grouping_key_is_independent(connection, key, positions, expected_row):
-    sql = f"SELECT {key}, {key} FROM freight GROUP BY ROLLUP ({positions})"
-    assert expected_row in connection.execute(sql).fetchall()
-
-
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.QueryCanceled, reason="the whole join is sorted")
 @pytest.mark.parametrize(
     "join",
@@ -119,28 +108,11 @@ def test_operand_that_an_unrepeatable_one_excludes_causes_no_error(connection, g
     assert connection.execute(sql).fetchall().count((True,)) == 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pg_catalog precedes the search_path")
-def test_unqualified_name_of_a_view_hides_a_catalog_table(postgres_gateway):
-    load_view(postgres_gateway.database, "pg_settings", "SELECT 7 AS id")
-    with postgres_gateway.connect() as connection:
-        assert connection.execute("SELECT count(*) FROM pg_settings").fetchall() == [(1,)]
-
-
 @pytest.mark.xfail(strict=True, raises=psycopg.NotSupportedError, reason="the whole document is checked")
 def test_clock_word_outside_the_path_of_a_date_is_ignored(connection):
     document = '{"day": "2024-01-01", "note": "today"}'
     sql = f"SELECT JSON_VALUE('{document}', '$.day' RETURNING date)::text"
     assert connection.execute(sql).fetchall() == [("2024-01-01",)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a further sort key would split the peers")
-def test_input_order_reaches_a_rows_frame_that_excludes_peers(tmp_path):
-    source = "(SELECT id, id % 7 AS lane FROM items ORDER BY lane, id DESC) s"
-    sql = f"SELECT id, max(id) OVER (ORDER BY lane ROWS 1 PRECEDING EXCLUDE GROUP) FROM {source}"
-    with Gateway(tmp_path, threads=1) as gateway, gateway.connect() as connection:
-        load_view(gateway.database, "items", "SELECT i AS id FROM range(100) t(i)")
-        rows = connection.execute(f"SELECT id FROM ({sql}) t WHERE max >= 0")
-        assert {row[0] for row in rows} == {93, 94, 95, 96, 97, 99}
 
 
 @pytest.mark.xfail(strict=True, raises=SqlError, reason="only evictable rows are subtracted from the growth")
@@ -152,17 +124,3 @@ def test_key_index_of_a_loading_view_is_no_growth_of_a_query(tmp_path):
             key_index.clear_rows(row_count)  # Its pages are never touched, so they take no memory.
             limit.check_queries([query], 2**28 + key_index.byte_count)
     query.raise_if_canceled()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a view's rows have no key to sort by first")
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT (SELECT unnest(stops) FROM routes WHERE id = r.id LIMIT 1) = 3 * id FROM routes r",
-        "SELECT stop = stops[row_number() OVER (PARTITION BY id)] FROM routes, unnest(stops) stop",
-    ],
-)
-def test_rows_of_a_call_on_an_unsorted_view_keep_their_order(tmp_path, sql):
-    with Gateway(tmp_path, threads=1) as gateway, gateway.connect() as connection:
-        load_view(gateway.database, "routes", "SELECT i AS id, [3 * i, i, -1] AS stops FROM range(200) t(i)")
-        assert set(connection.execute(sql)) == {(True,)}

@@ -44,3 +44,23 @@ def test_stable_call_of_invalid_constants_fails_only_in_a_taken_branch(reference
     check_equal_answers(reference, unsharded_gateway, [sql.format(-1)])
     with unsharded_gateway.connect() as connection, pytest.raises(psycopg.DataError):
         connection.execute(sql.format(1))
+
+
+@pytest.mark.parametrize("key", ["1", "1 + 1", "(SELECT min(id) FROM typed)", "i2", "i2 + 1", "'a'::text"])
+@pytest.mark.parametrize("gateway_name", ["unsharded_gateway", "sharded_gateway"])
+def test_copies_of_a_grouping_key_are_null_where_postgres_has_null(reference, request, gateway_name, key):
+    groupings = [
+        "ROLLUP (1)",
+        "ROLLUP (2)",
+        "ROLLUP (1, 2)",
+        "CUBE (2, 1)",
+        "GROUPING SETS (1, 2)",
+        "1, ROLLUP (2)",
+    ]
+    queries = [
+        f"SELECT {key}, {key}, {key} IS NULL, grouping({key}), count(*) "
+        f"FROM typed GROUP BY {grouping}{suffix}"
+        for grouping in groupings
+        for suffix in ("", f" HAVING {key} IS NOT NULL")
+    ]
+    check_equal_answers(reference, request.getfixturevalue(gateway_name), queries)

@@ -1,6 +1,5 @@
 """Padding, input order, frames, percentiles and guards have the effect that they have in PostgreSQL."""
 
-import psycopg
 import pytest
 
 from crossfeed.model.schema import Column
@@ -35,18 +34,6 @@ def moments_gateways(reference, unsharded_gateway, sharded_gateway):
 
 def test_patterns_see_the_padding_of_a_char_column(reference, codes_gateway):
     check_equal_answers(reference, codes_gateway, generate_queries("padding", 150))
-
-
-def test_char_column_is_output_without_padding(codes_gateway):
-    with codes_gateway.connect() as connection:
-        sql = "SELECT DISTINCT code FROM codes WHERE code LIKE 'AB  '"
-        assert connection.execute(sql).fetchall() == [("AB",)]
-
-
-def test_pattern_that_depends_on_unknown_padding_is_refused(codes_gateway):
-    sql = "SELECT c LIKE '%B' FROM (SELECT code FROM codes UNION ALL SELECT wide FROM codes) s (c)"
-    with codes_gateway.connect() as connection, pytest.raises(psycopg.NotSupportedError, match="padding"):
-        connection.execute(sql)
 
 
 def test_input_order_reaches_distinct_on_and_windows(reference, unsharded_gateway):

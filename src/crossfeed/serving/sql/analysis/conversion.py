@@ -60,13 +60,11 @@ class _Scope:
         key_references = [clause["tleSortGroupRef"] for clause in self.query["groupClause"]]
         return tuple(map(key_references.index, references))
 
-    def is_group_target(self, node: RawNode) -> bool:
-        """Return whether `node` is itself the expression of a target entry that GROUP BY lists."""
-        return any(
-            entry["expr"] is node and entry["ressortgroupref"] == clause["tleSortGroupRef"]
-            for entry in self.query["targetList"]
-            for clause in self.query["groupClause"]
-        )
+    def list_key_targets(self) -> list[tuple[RawNode, int]]:
+        """Return the target entries' expressions that GROUP BY lists, each with the index of its key."""
+        references = [clause["tleSortGroupRef"] for clause in self.query["groupClause"]]
+        entries = [entry for entry in self.query["targetList"] if entry["ressortgroupref"] in references]
+        return [(entry["expr"], references.index(entry["ressortgroupref"])) for entry in entries]
 
 
 class _QueryConverter(ScalarConverter):
@@ -138,6 +136,11 @@ class _QueryConverter(ScalarConverter):
             volatile_aggregates=scope.volatile_aggregates,
             window_calls=scope.window_calls,
             set_call_count=_count_set_calls(query["targetList"]) if query["hasTargetSRFs"] == "true" else 0,
+            lateral_aliases={
+                alias
+                for alias, entry in zip(scope.aliases, query["rtable"], strict=True)
+                if entry["lateral"] == "true" and _has_column(entry)
+            },
         )
         self._input_order.order_aggregates(select, scope.aggregates)
         self._input_order.order_windows(select)
@@ -145,7 +148,7 @@ class _QueryConverter(ScalarConverter):
         if query["hasDistinctOn"] == "true":
             self._input_order.order_duplicates(select)
         if select.limit or select.offset:
-            self._input_order.order_rows(select)
+            self._input_order.order_rows(select, is_streamed=not _has_column(query))
         return select
 
     def _convert_ctes(self, scope: _Scope) -> list[tree.Cte]:
@@ -245,10 +248,16 @@ class _QueryConverter(ScalarConverter):
             merged_column = self._convert_scalar(entry["joinaliasvars"][index])
             self._scopes = scopes
             return merged_column
-        is_nullable_key = entry["rtekind"] == _GROUP and scope.query["groupingSets"]
-        is_key_copy = is_nullable_key and not scope.is_group_target(node)
-        if is_key_copy and (constant := self._convert_constant_key(entry["groupexprs"][index])):
-            return constant
+        if entry["rtekind"] == _GROUP and scope.query["groupingSets"]:
+            # The parser refers to the first of equal keys. The planner gives each target entry its own key,
+            # and any other copy that of the first such entry.
+            targets = [
+                item for item in scope.list_key_targets() if item[0].get("varattno") == node["varattno"]
+            ]
+            own_targets = [item for item in targets if item[0] is node]
+            if not own_targets and (constant := self._convert_constant_key(entry["groupexprs"][index])):
+                return constant
+            index = next((key_index for _, key_index in own_targets or targets), index)
         return tree.ColumnReference(
             pg_type, scope.group_alias if entry["rtekind"] == _GROUP else alias, index
         )
@@ -272,7 +281,7 @@ class _QueryConverter(ScalarConverter):
         test = self._convert_optional(node["testexpr"])
         pg_type = query.types[0] if kind in ("SCALAR", "ARRAY") else self._get_type("16")
         if kind == "ARRAY":
-            self._input_order.order_rows(query)
+            self._input_order.order_rows(query, is_streamed=False)
             pg_type = self._catalog.find_array_type(pg_type) or raise_unsupported("an array of arrays")
         return tree.Subquery(pg_type, kind, query, self._subquery_aliases.pop(), test)
 
@@ -342,10 +351,13 @@ class _QueryConverter(ScalarConverter):
         return aggregate
 
 
-def _has_column(part: object) -> bool:
-    if isinstance(part, dict):
-        return part.get("node") == "VAR" or _has_column([*part.values()])
-    return isinstance(part, list) and any(map(_has_column, part))
+def _has_column(part: object, min_levels_up: int = 0) -> bool:
+    """Return whether `part` reads a column of a query that is not inside it."""
+    if not isinstance(part, dict):
+        return isinstance(part, list) and any(_has_column(item, min_levels_up) for item in part)
+    if part.get("node") == "VAR":
+        return int(part["varlevelsup"]) >= min_levels_up
+    return _has_column([*part.values()], min_levels_up + (part.get("node") == "QUERY"))
 
 
 def _count_set_calls(part: object) -> int:

@@ -31,6 +31,7 @@ class InputOrder:
         self._aliases = aliases
         self._cte_queries: dict[str, tree.Query] = {}
         self._presorted_selects: set[tree.Select] = set()
+        self._is_streamed = False
 
     def add_cte(self, cte: tree.Cte) -> None:
         if not cte.is_recursive:
@@ -58,19 +59,18 @@ class InputOrder:
             self._presorted_selects.add(select)
         for call, window in zip(select.window_calls, select.windows, strict=True):
             # A window without keys gets its rows in the order of the other windows.
-            if (
-                _is_presorted(keys, window.order, window.partition)
-                if window.order
-                else window.partition or is_presorted
-            ):
+            if window.order or window.partition or is_presorted:
                 _order_peers(call, window, keys)
         if is_presorted and not (select.order or select.distinct_keys or select.set_call_count):
             select.order = keys
 
-    def order_rows(self, query: tree.Query) -> None:
+    def order_rows(self, query: tree.Query, is_streamed: bool) -> None:
+        """`is_streamed` says that DuckDB keeps the order of the calls in a select list without a sort."""
         if isinstance(query, tree.Select):
+            self._is_streamed = is_streamed
             _order_generated_source(query)
             query.order = self._find_row_order(query) or _number_generated_rows(query)
+            self._is_streamed = False
 
     def _find_row_order(self, select: tree.Select) -> tuple[tree.SortKey, ...]:
         is_sorted_by_window = select.window_keys and select not in self._presorted_selects
@@ -79,15 +79,26 @@ class InputOrder:
         if values := select.distinct_keys:
             indexes = [] if select.set_call_count else self._find_key_order(select, values)
             return select.order or tuple(tree.SortKey(values[index], False, False) for index in indexes)
+        if self._is_streamed and not (select.order or select.group_alias) and _is_view_with_unnest(select):
+            return ()
+        calls = _list_set_calls(select.outputs) if select.sources and not select.order else ()
+        if calls and (select.lateral_aliases or not self._is_streamed):
+            return self._find_input_order(select) + _build_call_keys(calls)
         if select.order or select.group_alias:
             keys = () if select.set_call_count else self._find_input_order(select)
-            return keys if _is_presorted(keys, select.order) else select.order
+            if _is_presorted(keys, select.order):
+                return keys
+            return select.order + keys if select.lateral_aliases else select.order
         if _is_single_call(select):
             alias, [call] = next(self._aliases), select.outputs
             select.sources = [tree.FunctionSource(alias, [(call, ())], False)]
             select.outputs, select.set_call_count = (tree.ColumnReference(call.type, alias, 0),), 0
-        # A sort would not keep the order in which a call returns the rows for one input row.
-        if len(select.sources) != 1 or isinstance(select.sources[0], tree.Join) or select.set_call_count:
+        if select.set_call_count:
+            calls = () if self._is_streamed else _list_set_calls(select.outputs)
+            return (_build_number_key(tree.OperationKind.ORDINALITY, calls),) if calls else ()
+        if not select.lateral_aliases and (
+            len(select.sources) != 1 or isinstance(select.sources[0], tree.Join)
+        ):
             return ()
         return self._find_source_order(select)
 
@@ -124,30 +135,36 @@ class InputOrder:
         return [values.index(key.value) for key in leading_keys] if is_sorted else []
 
     def _find_source_order(self, select: tree.Select) -> tuple[tree.SortKey, ...]:
+        """Give each source of `select` a column for each of its sort keys, and return those."""
         keys: list[tree.SortKey] = []
-        select.sources = [
-            self._expose_order(source, keys, index == 0) for index, source in enumerate(select.sources)
-        ]
-        return tuple(keys)
+        unnumbered_aliases: list[str] = []
+        self._is_streamed &= select.condition is None  # A condition can become a join.
 
-    def _expose_order(self, source: tree.Source, keys: list[tree.SortKey], is_first: bool) -> tree.Source:
-        """Return `source` with a column for each of its sort keys, and append those to `keys`."""
-        match source:
-            case tree.Join():
-                left = self._expose_order(source.left, keys, is_first)
-                return source._replace(
-                    left=left, right=self._expose_order(source.right, keys, is_first=False)
-                )
-            # After rows without an order, the ordinality would interleave the results of their calls.
-            case tree.FunctionSource() if keys or is_first:
-                index = sum(len(field_types) or 1 for _, field_types in source.calls)
-                keys.append(tree.SortKey(tree.ColumnReference(INT8, source.alias, index), False, False))
-                return source._replace(has_ordinality=True)
-            case tree.QuerySource():
-                keys += self._expose_query_order(source.query, source.alias)
-            case tree.CteSource() if source.name in self._cte_queries:
-                keys += self._expose_query_order(self._cte_queries[source.name], source.alias)
-        return source
+        def expose_order(source: tree.Source) -> tree.Source:
+            if isinstance(source, tree.Join):
+                return source._replace(left=expose_order(source.left), right=expose_order(source.right))
+            own_keys, is_lateral = [], source.alias in select.lateral_aliases
+            match source:
+                # After rows without an order, the ordinality would interleave the results of their calls.
+                case tree.FunctionSource() if keys or is_lateral or not unnumbered_aliases:
+                    index = sum(len(field_types) or 1 for _, field_types in source.calls)
+                    own_keys = [_build_column_key(source.alias, index)]
+                    source = source._replace(has_ordinality=True)
+                case tree.QuerySource():
+                    own_keys = list(self._expose_query_order(source.query, source.alias))
+                case tree.CteSource() if source.name in self._cte_queries:
+                    own_keys = list(self._expose_query_order(self._cte_queries[source.name], source.alias))
+            if own_keys and is_lateral:
+                keys.extend(_build_column_key(alias, tree.ROW_NUMBER_INDEX) for alias in unnumbered_aliases)
+                select.numbered_aliases.update(unnumbered_aliases)
+                unnumbered_aliases.clear()
+            keys.extend(own_keys)
+            if not (own_keys and isinstance(source, tree.FunctionSource)):
+                unnumbered_aliases.append(source.alias)
+            return source
+
+        select.sources = list(map(expose_order, select.sources))
+        return tuple(keys)
 
     def _expose_query_order(self, query: tree.Query, alias: str) -> Iterator[tree.SortKey]:
         if not isinstance(query, tree.Select):
@@ -165,10 +182,14 @@ def order_set_calls(select: tree.Select) -> None:
     calls = _list_set_calls(select.outputs) if select.set_call_count and not select.distinct_keys else ()
     if calls and select.order and not _list_set_calls(key.value for key in select.order):
         select.tie_key_count = len(select.order)
-        select.order += (
-            _build_number_key(tree.OperationKind.ROW_NUMBER, ()),
-            _build_number_key(tree.OperationKind.ORDINALITY, calls),
-        )
+        select.order += _build_call_keys(calls)
+
+
+def _build_call_keys(calls: tuple[tree.Scalar, ...]) -> tuple[tree.SortKey, ...]:
+    return (
+        _build_number_key(tree.OperationKind.ROW_NUMBER, ()),
+        _build_number_key(tree.OperationKind.ORDINALITY, calls),
+    )
 
 
 def _list_set_calls(nodes: Iterable[tree.Scalar]) -> tuple[tree.Scalar, ...]:
@@ -179,6 +200,10 @@ def _list_set_calls(nodes: Iterable[tree.Scalar]) -> tuple[tree.Scalar, ...]:
         elif isinstance(node, tree.Application):
             calls += _list_set_calls(node.arguments)
     return tuple(calls)
+
+
+def _build_column_key(alias: str, index: int) -> tree.SortKey:
+    return tree.SortKey(tree.ColumnReference(INT8, alias, index), False, False)
 
 
 def _build_number_key(kind: tree.OperationKind, arguments: tuple[tree.Scalar, ...]) -> tree.SortKey:
@@ -210,6 +235,22 @@ def _is_single_call(select: tree.Select) -> bool:
         case [], [tree.FunctionCall() as call]:
             return select.set_call_count == 1 and _returns_scalars(call)
     return False
+
+
+def _is_view_with_unnest(select: tree.Select) -> bool:
+    """Return whether the sources are a view and one `unnest`, which DuckDB turns into a projection."""
+    match select.sources:
+        case [tree.TableSource(alias), tree.FunctionSource(_, [(tree.FunctionCall() as call, ())], False)]:
+            return call.function.name == "unnest" and _reads_only_source(select.condition, alias)
+    return False
+
+
+def _reads_only_source(node: tree.Scalar | None, alias: str) -> bool:
+    if isinstance(node, tree.Application) and not isinstance(node, tree.Binding):
+        return all(_reads_only_source(argument, alias) for argument in node.arguments)
+    if isinstance(node, tree.ColumnReference):
+        return node.alias == alias
+    return node is None or isinstance(node, tree.Constant | tree.Parameter)
 
 
 def _joins_function_with_view(select: tree.Select) -> bool:

@@ -11,6 +11,8 @@ from crossfeed.serving.wire.pg_types import PgType
 
 ALIAS_PREFIX = "crossfeed_"
 """In a subquery, DuckDB reads `alias.name` as a field if an inner column is named like the outer alias."""
+ROW_NUMBER_INDEX = -1
+"""The index of a column that numbers the rows of a source in any order."""
 
 
 @dataclass(eq=False, slots=True)
@@ -240,6 +242,8 @@ class Select:
         window_calls: The calls over its windows.
         volatile_aggregates: The calls over its groups or windows whose inputs have a volatile call.
         set_call_count: Of the set-returning calls in the select list, or 0 without one at this level.
+        lateral_aliases: Of the sources that read an earlier source.
+        numbered_aliases: Of the sources whose column `ROW_NUMBER_INDEX` may be read.
     """
 
     ctes: list[Cte] = field(default_factory=list)
@@ -260,6 +264,8 @@ class Select:
     volatile_aggregates: list[Aggregate] = field(default_factory=list)
     window_calls: list[Aggregate] = field(default_factory=list)
     set_call_count: int = 0
+    lateral_aliases: set[str] = field(default_factory=set)
+    numbered_aliases: set[str] = field(default_factory=set)
 
     @property
     def windows(self) -> list[Window]:

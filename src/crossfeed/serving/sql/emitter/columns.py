@@ -7,21 +7,25 @@ import duckdb
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.sql.values.comparison import convert_to_text_numeric
-from crossfeed.serving.sql.values.expression import Expression, build_decimal, get_duckdb_type
+from crossfeed.serving.sql.values.expression import Expression, Padding, build_decimal, get_duckdb_type
 from crossfeed.serving.sql.values.text_format import format_json
-from crossfeed.serving.wire.pg_types import JSON, NUMERIC, PgType, describe_column
+from crossfeed.serving.wire.pg_types import BPCHAR, JSON, NUMERIC, PgType, describe_column
 
+_TYPES_BY_KIND = {"numeric": NUMERIC, "char": BPCHAR}
 _DECIMAL_TYPE = re.compile(r"DECIMAL\((\d+), ?(\d+)\)")
 
 
 def read_column(alias: str, column: Column, pg_type: PgType | None) -> Expression:
     """Without `pg_type`, as for a whole-row reference, `citext` and enums count as text."""
     if pg_type is None:
-        is_numeric = column.source_type and column.source_type.kind == "numeric"
+        kind = column.source_type.kind if column.source_type else ""
         pg_type = (
-            NUMERIC if is_numeric else describe_column("", duckdb.sqltypes.DuckDBPyType(column.type)).type
+            _TYPES_BY_KIND.get(kind) or describe_column("", duckdb.sqltypes.DuckDBPyType(column.type)).type
         )
-    return _convert_value(f"{alias}.{quote_identifier(column.name)}", column.type, pg_type)
+    sql = f"{alias}.{quote_identifier(column.name)}"
+    if column.source_type and (length := column.source_type.length):  # A `char(n)` is stored without padding.
+        return Expression(f"rpad({sql}, {length}, ' ')", pg_type, origin=Padding(sql))
+    return _convert_value(sql, column.type, pg_type)
 
 
 def _convert_value(sql: str, stored_type: str, pg_type: PgType) -> Expression:

@@ -1,6 +1,6 @@
 """Emits queries: their sources, their clauses and the subqueries in their expressions."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 
 from crossfeed.serving.sql.analysis import tree
@@ -60,10 +60,10 @@ class QueryEmitter(ScalarEmitter):
         return rows
 
     def _emit_select(self, select: tree.Select) -> Rows:
-        self._padding.register_select(select)
         ctes = list(map(self._emit_cte, select.ctes))
         sources = list(map(self._emit_source, select.sources))
         conditions = [self._emit_condition(select.condition)] if select.condition else []
+        self._emit_source_conditions(select)
         conditions += self._emit_key_conditions(select)
         where_sql = f" WHERE {' AND '.join(conditions)}" if conditions else ""
         projections, known_values = self._projections, self._known_values
@@ -90,7 +90,7 @@ class QueryEmitter(ScalarEmitter):
         clauses_sql = _format_sources(sources) + where_sql
         if grouping:
             groups_sql = _format_grouping(grouping, select, clauses_sql)
-            clauses_sql = f"FROM {self._add_text_columns(grouping.alias, groups_sql)}{having_sql}"
+            clauses_sql = f"FROM {self._add_hidden_columns(grouping.alias, groups_sql)}{having_sql}"
         if projection:
             clauses_sql = f"FROM {projection.format_table(Rows([], clauses_sql))}"
         self._projections, self._known_values = projections, known_values
@@ -111,6 +111,17 @@ class QueryEmitter(ScalarEmitter):
         keywords = "WITH RECURSIVE" if any(cte.is_recursive for cte in select.ctes) else "WITH"
         with_sql = f"{keywords} {_join_late(ctes)} "
         return Rows(rows.values[: len(select.outputs)], rows.clauses_sql, with_sql if ctes else "")
+
+    def _emit_source_conditions(self, select: tree.Select) -> None:
+        """Repeat the conditions on a numbered source inside it, since no planner moves them past a window."""
+        aliases = select.numbered_aliases.intersection(_list_preserved_aliases(select.sources))
+        self._source_conditions |= {alias: [] for alias in aliases}
+        for node in filter(_is_plain_value, _split_conjunction(select.condition) if aliases else ()):
+            read_count = len(self._read_aliases)
+            sql = self._emit_condition(node)
+            match list(set(self._read_aliases[read_count:])):
+                case [alias] if alias in aliases:
+                    self._source_conditions[alias].append(sql)
 
     def _emit_key_conditions(self, select: tree.Select) -> list[str]:
         """Like PostgreSQL, apply the parts of HAVING that read only keys before any aggregate can fail."""
@@ -294,7 +305,7 @@ class QueryEmitter(ScalarEmitter):
             case tree.QuerySource():
                 rows = self.emit_query(source.query)
                 subquery = self._add_subquery(source.alias, rows)
-                return lambda: self._add_text_columns(source.alias, subquery.format_table(rows))
+                return lambda: self._add_hidden_columns(source.alias, subquery.format_table(rows))
             case tree.TableSource():
                 if not (table := self._context.tables.get(source.oid)):
                     raise_unsupported(f"the system table {source.name}")
@@ -311,7 +322,7 @@ class QueryEmitter(ScalarEmitter):
             case tree.ValuesSource():
                 with self._enter_correlation(self._sources):
                     sql = self._emit_values(source)
-        return lambda: self._add_text_columns(source.alias, sql)
+        return lambda: self._add_hidden_columns(source.alias, sql)
 
     def _add_subquery(self, alias: str, rows: Rows) -> DerivedTable:
         self._sources[alias], self._subqueries[alias] = rows.values, DerivedTable(alias)
@@ -430,6 +441,17 @@ def _list_aliases(sources: Sequence[tree.Source]) -> list[str]:
             _list_aliases([source.left, source.right]) if isinstance(source, tree.Join) else [source.alias]
         )
     return aliases
+
+
+def _list_preserved_aliases(sources: Sequence[tree.Source]) -> Iterator[str]:
+    """Yield the aliases whose columns no outer join sets to NULL."""
+    for source in sources:
+        if not isinstance(source, tree.Join):
+            yield source.alias
+        elif source.kind in ("INNER", "LEFT"):
+            yield from _list_preserved_aliases(
+                [source.left, source.right] if source.kind == "INNER" else [source.left]
+            )
 
 
 def _has_one_input_row(select: tree.Select) -> bool:

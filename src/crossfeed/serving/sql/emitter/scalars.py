@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from functools import cache, partial
 
+from crossfeed.model.types import quote_identifier
 from crossfeed.serving.admission import check_cancellation
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.analysis import tree
@@ -16,12 +17,6 @@ from crossfeed.serving.sql.emitter import frames, operations, short_circuits
 from crossfeed.serving.sql.emitter.columns import read_column
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
 from crossfeed.serving.sql.emitter.folding import ConstantFolder
-from crossfeed.serving.sql.emitter.padding import (
-    PaddingResolver,
-    ignores_padding,
-    is_constant_pattern,
-    reads_padding,
-)
 from crossfeed.serving.sql.emitter.rows import DerivedTable, Grouping, TextColumns, list_stored_parts
 from crossfeed.serving.sql.templates.fallback import build_fallback_call, build_fallback_cast
 from crossfeed.serving.sql.templates.registry import translate_call, translate_text_cast
@@ -36,10 +31,11 @@ from crossfeed.serving.sql.values.comparison import (
 )
 from crossfeed.serving.sql.values.expression import Choice, Expression, bind_once, raise_unsupported
 from crossfeed.serving.sql.values.text_format import build_constant, format_text
-from crossfeed.serving.wire.pg_types import BOOL, NUMERIC, PgType
+from crossfeed.serving.wire.pg_types import BOOL, INT8, NUMERIC, PgType
 
 # A template may repeat an argument, so the text can grow exponentially with the depth.
 _MAX_EXPRESSION_LENGTH = 2**24
+ROW_NUMBER_NAME = '"crossfeed:row"'
 _STRING_TYPES = ("text", "varchar", "bpchar", "citext")
 
 
@@ -49,13 +45,13 @@ class ScalarEmitter(ABC):
     A subclass fills these, by alias: `_sources` has the columns, `_subqueries` what outputs those that are
     read, `_projections` a further subquery that they pass through, and `_groupings` the aggregates.
     `_input_tables` has the projection that evaluates each aggregate's volatile inputs, and
-    `_window_inputs` the one that computes a window's frame offsets.
+    `_window_inputs` the one that computes a window's frame offsets. A source in `_numbered_aliases` numbers
+    its rows that pass `_source_conditions`, and of a view reads only `_table_columns`.
     """
 
     def __init__(self, catalog: Catalog, context: TranslationContext) -> None:
         self._catalog = catalog
         self._context = context
-        self._padding = PaddingResolver(catalog, context.tables)
         self._conditions: set[tree.Scalar] = set()
         self._window_inputs: dict[tree.Window, frames.WindowInput] = {}
         self._folder = ConstantFolder(catalog, context)
@@ -70,6 +66,9 @@ class ScalarEmitter(ABC):
         self._read_values: list[tuple[str, Expression]] = []
         self._outer_aliases: frozenset[str] = frozenset()
         self._text_columns: dict[str, TextColumns] = {}
+        self._numbered_aliases: set[str] = set()
+        self._table_columns: dict[str, set[str]] = {}
+        self._source_conditions: dict[str, list[str]] = {}
         self._volatile_call_count = 0
         self._branch_depth = 0
         self._unnest_count = 0
@@ -107,7 +106,7 @@ class ScalarEmitter(ABC):
             case tree.Constant():
                 return build_constant(node.text, node.type)
             case tree.Application():
-                return self._emit_application(self._pad_argument(node) if reads_padding(node) else node)
+                return self._emit_application(node)
             case tree.Aggregate() | tree.GroupingMask():
                 return self._read_groups(node)
             case tree.Parameter():
@@ -131,7 +130,11 @@ class ScalarEmitter(ABC):
 
     def _read_column(self, alias: str, index: int, pg_type: PgType | None) -> Expression:
         self._read_aliases.append(alias)
-        if isinstance(source := self._sources[alias], Table):
+        if index == tree.ROW_NUMBER_INDEX:
+            self._numbered_aliases.add(alias)
+            value = Expression(f"{alias}.{ROW_NUMBER_NAME}", INT8)
+        elif isinstance(source := self._sources[alias], Table):
+            self._table_columns.setdefault(alias, set()).add(source.columns[index].name)
             value = read_column(alias, source.columns[index], pg_type)
         else:
             value = (
@@ -159,7 +162,13 @@ class ScalarEmitter(ABC):
         yield
         self._outer_aliases = previous_aliases
 
-    def _add_text_columns(self, alias: str, table_sql: str) -> str:
+    def _add_hidden_columns(self, alias: str, table_sql: str) -> str:
+        if alias in self._numbered_aliases:
+            is_table = isinstance(self._sources[alias], Table)
+            columns = map(quote_identifier, sorted(self._table_columns.get(alias, ()))) if is_table else "*"
+            outputs = ", ".join([*columns, f"row_number() OVER () AS {ROW_NUMBER_NAME}"])
+            condition = " AND ".join(self._source_conditions.get(alias) or ["true"])
+            table_sql = f"(SELECT {outputs} FROM {table_sql} WHERE {condition}) {alias}"
         return self._text_columns[alias].extend_table(table_sql) if alias in self._text_columns else table_sql
 
     def _read_groups(self, node: tree.Aggregate | tree.GroupingMask) -> Expression:
@@ -170,16 +179,6 @@ class ScalarEmitter(ABC):
             keys = ", ".join(grouping.keys[index] for index in node.key_indexes)
             value = Expression(f"CAST({grouping.add_column(f'grouping({keys})')} AS INTEGER)", node.type)
         return self._export_value(node.group_alias, value)
-
-    def _pad_argument(self, node: tree.Application) -> tree.Application:
-        text, *patterns = node.arguments
-        if (
-            patterns
-            and is_constant_pattern(patterns[0])
-            and ignores_padding(node, self._emit_scalar(patterns[0]))
-        ):
-            return node
-        return replace(node, arguments=(self._padding.add_padding(text), *patterns))
 
     def _emit_application(self, node: tree.Application) -> Expression:
         """Templates may repeat an argument, so a volatile one is bound to a variable."""

@@ -134,6 +134,8 @@ def _list_create_statements(relation: Relation, enum_names: Mapping[SourceType, 
 
 def _get_declared_type(column: Column, enum_names: Mapping[SourceType, str]) -> str:
     if source_type := column.source_type:
+        if source_type.length:
+            return f"character({source_type.length})"
         return enum_names.get(source_type) or _SOURCE_TYPE_NAMES.get(source_type.kind, "text")
     return _convert_duckdb_type(column.type)
 

@@ -8,6 +8,7 @@ from crossfeed.serving.sql.values.expression import (
     MAX_PRECISION,
     NATIVE_TYPES,
     Expression,
+    Padding,
     bind_once,
     raise_unsupported,
 )
@@ -99,7 +100,7 @@ def _build_key(value: Expression, build_part_key: Callable[[Expression], str]) -
     if name in _PLAIN_TYPES or value.precision:
         return value.sql
     if name == "bpchar":
-        return f"rtrim({value.sql}, ' ')"
+        return value.origin.stored_sql if isinstance(value.origin, Padding) else f"rtrim({value.sql}, ' ')"
     if name == "citext":
         return f"lower({value.sql})"
     if value.type.element:

@@ -86,6 +86,12 @@ class Choice(NamedTuple):
     build_sql: Callable[[Sequence[str]], str]
 
 
+class Padding(NamedTuple):
+    """The origin of a `character` value that is `stored_sql`, which has no trailing spaces, with padding."""
+
+    stored_sql: str
+
+
 def build_decimal(sql: str, precision: int, scale: int, scale_sql: str | None = None) -> Expression:
     return Expression(sql, NUMERIC, precision, scale, scale_sql)
 
