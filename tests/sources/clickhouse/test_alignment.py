@@ -172,6 +172,8 @@ def test_two_memory_tables_are_an_error_of_only_their_pair(database):
             errors = replica.session.read_log(1).table_errors
             assert errors.keys() == PAIR_KEYS
             assert all("two Memory tables" in message for message in errors.values())
+    [warning] = database.create_source().list_warnings()
+    assert "rates, zones: two Memory tables" in warning
 
 
 def test_missing_grant_holds_only_joins(database, monkeypatch):
@@ -189,6 +191,7 @@ def test_missing_grant_holds_only_joins(database, monkeypatch):
         with monkeypatch.context() as patch:
             patch.setattr(Client, "spool_result", deny_system_parts)
             batch = replica.session.read_log(1)
+            assert "GRANT SELECT ON system.parts" in replica.source.list_warnings()[0]
         assert (list(batch.changes), batch.table_errors.keys()) == (["rates"], PAIR_KEYS)
         assert all("GRANT SELECT ON system.parts" in message for message in batch.table_errors.values())
         assert not replica.session.read_log(1).table_errors

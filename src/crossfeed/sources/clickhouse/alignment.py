@@ -24,6 +24,7 @@ from crossfeed.sources.clickhouse.catalog import format_name
 from crossfeed.sources.clickhouse.client import list_batches
 from crossfeed.sources.clickhouse.diff import TableDiff
 
+MARKER_GRANT_QUERY = "SELECT name, mutation_id FROM system.parts, system.mutations LIMIT 0"
 MARKER_GRANT_HINT = "Run: GRANT SELECT ON system.parts TO USER; GRANT SELECT ON system.mutations TO USER"
 MEMORY_JOIN_PROBLEM = "two Memory tables cannot be joined, since their states may not have coexisted"
 MEMORY_JOIN_HINT = "Change one of them to a MergeTree engine, or declare the tables in separate sources."

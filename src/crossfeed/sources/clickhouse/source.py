@@ -1,7 +1,7 @@
 """The entry point of the ClickHouse connector."""
 
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 
 from crossfeed.config.sources import ClickHouseConfig
 from crossfeed.model.errors import ConfigError, ProblemList
@@ -19,6 +19,12 @@ except ImportError:
         "In Crossfeed's directory, run: pip install '.[clickhouse]'",
     ) from None
 
+from crossfeed.sources.clickhouse.alignment import (
+    MARKER_GRANT_HINT,
+    MARKER_GRANT_QUERY,
+    MEMORY_JOIN_HINT,
+    MEMORY_JOIN_PROBLEM,
+)
 from crossfeed.sources.clickhouse.catalog import (
     fetch_catalog_table,
     fetch_server_identity,
@@ -78,6 +84,22 @@ class ClickHouseSource(Source[ClickHouseConfig]):
                     # Reads no rows, but fails without the SELECT grant.
                     client.fetch_table(TableQueries(catalog_table, table).build_chunk_query([0]) + " LIMIT 0")
         problems.raise_errors()
+
+    def list_warnings(self) -> list[str]:
+        """Return what would hold a view that reads several of the declared tables."""
+        tables, warnings = {}, []
+        with closing(Client(self.context)) as client:
+            for name in self.context.config.tables:
+                with suppress(ConfigError):  # `check_prerequisites` reports those of the needed tables.
+                    tables[name] = fetch_catalog_table(client, resolve_table(client, name.split(".", 1))[0])
+            if len(tables) > 1 and any(table.is_merge_tree for table in tables.values()):
+                try:
+                    client.fetch_table(MARKER_GRANT_QUERY)
+                except ConfigError:
+                    warnings.append(f"views that read several of its tables would wait. {MARKER_GRANT_HINT}")
+        if len(memory_names := [name for name, table in tables.items() if table.is_memory]) > 1:
+            warnings.append(f"{', '.join(memory_names)}: {MEMORY_JOIN_PROBLEM}. {MEMORY_JOIN_HINT}")
+        return warnings
 
     def open_session(self, request: SessionRequest) -> SourceSession:
         return ClickHouseSession(self.context, request)
