@@ -1,5 +1,6 @@
 """The `[sources.NAME]` sections."""
 
+import zoneinfo
 from typing import Annotated, Any, Literal
 
 import duckdb
@@ -14,6 +15,12 @@ def _parse_type(type_text: str) -> str:
         return normalize_type(type_text)
     except duckdb.Error:
         raise ValueError(f"{type_text!r} is not a DuckDB type, such as BIGINT or VARCHAR") from None
+
+
+def _check_time_zone(name: str) -> str:
+    if name == "localtime" or name not in zoneinfo.available_timezones():
+        raise ValueError(f"{name!r} is not an IANA time zone, such as UTC or Asia/Tokyo")
+    return name
 
 
 SqlType = Annotated[str, AfterValidator(_parse_type)]
@@ -115,9 +122,15 @@ class WarehouseTableConfig(TableConfig):
     primary_key: list[str] = Field(min_length=1)
 
 
+class DeltaTableConfig(WarehouseTableConfig):
+    """`partition_time_zone` is that of the timestamp partition values which have none."""
+
+    partition_time_zone: Annotated[str, AfterValidator(_check_time_zone)] | None = None
+
+
 class DeltaConfig(BaseSourceConfig):
     type: Literal["delta"]
-    tables: dict[str, WarehouseTableConfig] = {}
+    tables: dict[str, DeltaTableConfig] = {}
     storage_options: dict[str, str] = Field(default={}, repr=False)
 
 

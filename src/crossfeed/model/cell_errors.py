@@ -27,6 +27,8 @@ class CellError(IntEnum):
     NOT_A_NUMBER = 7
     INFINITE = 8
     INVALID_UTF8 = 9
+    NO_TIME_ZONE = 10
+    AMBIGUOUS_TIME = 11
 
     def describe_cause(self, sql_type: str) -> str:
         """Return the message for a cell in a column of `sql_type`."""
@@ -43,6 +45,8 @@ _CAUSES = {
     CellError.NOT_A_NUMBER: "the value is NaN, which {} cannot hold",
     CellError.INFINITE: "the value is infinite, which {} cannot hold",
     CellError.INVALID_UTF8: "the value is not valid UTF-8, which {} requires",
+    CellError.NO_TIME_ZONE: "the partition value has no time zone, and partition_time_zone is not set",
+    CellError.AMBIGUOUS_TIME: "the partition value is a time that partition_time_zone skips or repeats",
 }
 
 

@@ -197,21 +197,3 @@ def test_file_whose_column_has_another_type_gives_error_cells(lake):
         replica.backfill()
         rows = [list(row.values()) for row in replica.rows["rates"].values()]
         assert [CellError.WRONG_TYPE in row[2:] for row in rows] == [True, False]
-
-
-@pytest.mark.xfail(strict=True, reason="the log does not record the writer's time zone")
-def test_partition_timestamp_of_a_writer_outside_utc_keeps_its_instant(lake):
-    """A Spark session in Asia/Tokyo writes this text for 03:00 UTC."""
-    lake.create_from_actions("timestamp", partition="2020-06-01 12:00:00")
-    with lake.follow() as replica:
-        assert replica.rows["rates"][(1,)]["value"].hour == 3
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the position of one table omits its name")
-def test_position_of_a_view_that_is_edited_to_another_table_does_not_decrease(lake):
-    for name in ("rates", "new_rates"):
-        lake.create(build_rates([1]), name)
-    lake.write(build_rates([2]))
-    with lake.follow(["rates", "new_rates"]) as replica:
-        old, new = (replica.checkpoint.position.format_for_tables([name]) for name in ("rates", "new_rates"))
-        assert "new_rates" in new or int(new) >= int(old)

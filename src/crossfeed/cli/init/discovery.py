@@ -41,6 +41,7 @@ class DiscoveredTable:
 
     name_parts: tuple[str, ...]
     declaration: dict[str, Any] | None = None
+    warnings: tuple[str, ...] = ()
 
 
 def discover_tables(context: ShardContext[Any]) -> Iterator[DiscoveredTable]:
@@ -234,10 +235,11 @@ def _discover_delta(context: ShardContext[Any]) -> Iterator[DiscoveredTable]:
         directory = TableDirectory(context, name)
         with directory.translate_errors():
             try:
-                columns = load_snapshot(directory).columns
+                snapshot = load_snapshot(directory)
             except NoLogError:
                 continue
-        yield DiscoveredTable((name,), _guess_primary_key(name, list(columns)))
+        declaration = _guess_primary_key(name, list(snapshot.columns))
+        yield DiscoveredTable((name,), declaration, tuple(snapshot.describe_zoneless_columns()))
 
 
 def _discover_clickhouse(context: ShardContext[Any]) -> Iterator[DiscoveredTable]:

@@ -43,7 +43,7 @@ _NOTES = {
 
 @dataclass(frozen=True)
 class _InspectedSource:
-    """`problems` says why each table that is missing from `descriptions` cannot be read."""
+    """`problems` says why each table that is missing from `descriptions` cannot be read, and has warnings."""
 
     argument: SourceArgument
     tables: list[DiscoveredTable]
@@ -101,6 +101,7 @@ def _inspect_source(argument: SourceArgument) -> _InspectedSource:
         except (ConfigError, DataError) as error:
             problems.append(str(error))
             continue
+        problems += table.warnings
         if _list_column_names(description):
             descriptions[table.name_parts] = description
         else:

@@ -8,6 +8,7 @@ import pyarrow.compute as pc
 
 from crossfeed.model.cell_errors import CellError
 from crossfeed.model.types import get_arrow_type
+from crossfeed.sources.delta.partition_times import resolve_partition_text
 from crossfeed.sources.delta.schema import DeltaColumn
 from crossfeed.sources.error_cells import Cells, convert_cells
 from crossfeed.sources.nested_values import format_cells
@@ -28,8 +29,10 @@ def parse_partition_value(text: str | None, column: DeltaColumn) -> Cells:
     """Return the one cell that all rows have in a file that does not store `column`. Empty text is NULL."""
     if not text:
         return _build_empty_cell(column, None)
+    if isinstance(resolved := resolve_partition_text(text, column), CellError):
+        return _build_empty_cell(column, resolved)
     with open_cursor() as cursor:
-        value = text.encode() if column.sql_type == "BLOB" else text
+        value = resolved.encode() if column.sql_type == "BLOB" else resolved
         try:
             result = cursor.sql(f"SELECT CAST(? AS {column.sql_type})", params=[value]).to_arrow_table()
         except duckdb.DataError:

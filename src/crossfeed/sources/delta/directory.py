@@ -19,6 +19,7 @@ from pyarrow.fs import FileSelector, FileType
 
 from crossfeed.config.sources import DeltaConfig
 from crossfeed.model.errors import ConfigError, DataError, LogGapError, TransientError
+from crossfeed.model.names import match_name
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.rate_limit import ResultT, ThrottledError
 
@@ -48,6 +49,8 @@ class TableDirectory:
         self.parent_url = context.url.rstrip("/") or "/"
         self.url = f"{self.parent_url}/{name}"
         self.context = context
+        section = context.config.tables.get(match_name(name, context.config.tables) or "")
+        self.partition_time_zone = (section.partition_time_zone if section else None) or ""
         self._configured_options = context.config.storage_options
         self._is_remote = self.url.startswith(("s3://", "s3a://"))
         configured_keys = {key.lower().removeprefix("aws_") for key in self._configured_options}

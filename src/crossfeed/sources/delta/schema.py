@@ -45,6 +45,9 @@ class DeltaColumn:
         field_id: The Parquet field id, if the column mapping mode is `id`.
         physical_type: `logical_type` with the physical names of nested fields.
         nested_names: Those names by field id, if the column mapping mode is `id`.
+        partition_time_zone: The zone of partition values that have none, or empty text if it is unknown.
+            None unless the type is an instant.
+        is_partition: Whether the table is partitioned by the column.
     """
 
     physical_name: str
@@ -52,6 +55,8 @@ class DeltaColumn:
     physical_type: pa.DataType
     logical_type: pa.DataType
     nested_names: dict[int | None, str]
+    partition_time_zone: str | None
+    is_partition: bool
 
     @property
     def sql_type(self) -> str:
@@ -59,8 +64,12 @@ class DeltaColumn:
 
     @property
     def identity(self) -> str:
-        """Text that changes when the column or a nested field is replaced by another of the same name."""
-        return f"{self.physical_name} {self.physical_type}"
+        """Text that changes when the column or a nested field is replaced by another of the same name.
+
+        It also has the zone of the partition values, except UTC, in which release 0.3.0 read them.
+        """
+        has_zone = self.is_partition and self.partition_time_zone not in (None, "UTC")
+        return f"{self.physical_name} {self.physical_type}" + f" in {self.partition_time_zone!r}" * has_zone
 
 
 def get_physical_name(field: dict[str, Any], mapping_mode: str) -> str:
@@ -68,7 +77,9 @@ def get_physical_name(field: dict[str, Any], mapping_mode: str) -> str:
     return field["name"] if mapping_mode == "none" else field["metadata"]["delta.columnMapping.physicalName"]
 
 
-def parse_column(field: dict[str, Any], mapping_mode: str) -> DeltaColumn:
+def parse_column(
+    field: dict[str, Any], mapping_mode: str, partition_time_zone: str, is_partition: bool
+) -> DeltaColumn:
     """Parse a top-level field of the serialized schema."""
     return DeltaColumn(
         get_physical_name(field, mapping_mode),
@@ -76,6 +87,8 @@ def parse_column(field: dict[str, Any], mapping_mode: str) -> DeltaColumn:
         _build_arrow_type(field["type"], mapping_mode),
         _build_arrow_type(field["type"], "none"),
         dict(_list_nested_names(field["type"])) if mapping_mode == "id" else {},
+        partition_time_zone if field["type"] in ("timestamp", "timestamp_nanos") else None,
+        is_partition,
     )
 
 

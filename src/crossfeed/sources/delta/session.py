@@ -54,6 +54,7 @@ class DeltaSession(PollingSession):
         self._chunk_row_count = request.chunk_row_count
         self._head_lock = threading.Lock()
         self._generation, self._base_offset = request.first_generation, 0
+        self._resumed_offset = request.checkpoint.position.log_offset if request.checkpoint else None
         if request.checkpoint:
             # The offset is the base plus the sum of the versions. It also rises when the table set changes.
             self._generation, offset = request.checkpoint.position.log_offset
@@ -69,6 +70,10 @@ class DeltaSession(PollingSession):
         if not changes:
             time.sleep(max(0.0, deadline - time.monotonic()))
         gaps = {name: log.gap_cause for name, log in self._logs.items() if log.gap_cause}
+        if gaps and log_offset == self._resumed_offset:
+            # A new `partition_time_zone` is a gap without a commit. No head is probed before the first poll.
+            self._base_offset += 1
+            log_offset = (self._generation, log_offset[1] + 1)
         errors = {name: log.key_error for name, log in self._logs.items() if log.key_error}
         yield LogBatch(changes, self._build_checkpoint(log_offset), table_gaps=gaps, table_errors=errors)
 

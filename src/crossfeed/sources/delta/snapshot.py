@@ -6,10 +6,13 @@ from urllib.parse import quote, unquote
 
 import msgspec
 
+from crossfeed.model.cell_errors import CellError
 from crossfeed.model.errors import CrossfeedError, DataError
+from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.delta.actions import Commit, DataFile, FileStatistics, Metadata, Protocol
 from crossfeed.sources.delta.directory import TableDirectory
+from crossfeed.sources.delta.partition_times import resolve_partition_text
 from crossfeed.sources.delta.pruning import ColumnStatistics, Conditions, find_possible_matches
 from crossfeed.sources.delta.schema import (
     DeltaColumn,
@@ -67,8 +70,11 @@ class Snapshot:
         self.unsupported_columns: dict[str, str] = {}
         for field in msgspec.json.decode(metadata.schema_string)["fields"]:
             name = field["name"]
+            is_partition = match_name(name, self.partition_columns) is not None
             try:
-                self.columns[name] = parse_column(field, mapping_mode)
+                self.columns[name] = parse_column(
+                    field, mapping_mode, directory.partition_time_zone, is_partition
+                )
             except UnsupportedColumnError as error:
                 self.unsupported_columns[name] = str(error)
             except KeyError as error:
@@ -119,6 +125,21 @@ class Snapshot:
         )
         return sorted((file for file, _ in compress(entries, may_match)), key=lambda file: file.path)
 
+    def describe_zoneless_columns(self) -> list[str]:
+        """Return a warning for each column whose partition values need `partition_time_zone`."""
+        return [
+            f"{self.directory.label}: column {name!r} has partition values without a time zone, which "
+            "are cell errors. In the table's section, set partition_time_zone to the writer's zone, "
+            "which for Spark is spark.sql.session.timeZone"
+            for name, column in self.columns.items()
+            if column.is_partition
+            and any(
+                resolve_partition_text(text, column) is CellError.NO_TIME_ZONE
+                for file, _ in self._files.values()
+                if (text := (file.partition_values or {}).get(column.physical_name))
+            )
+        ]
+
     def _apply_file_actions(self, commit: Commit) -> None:
         """A commit that changes a deletion vector removes and adds the same path."""
         for file in commit.removed_files:
@@ -168,8 +189,10 @@ def _normalize_path(uri: str) -> str:
 def _get_statistics(column: DeltaColumn, file: DataFile, statistics: FileStatistics) -> ColumnStatistics:
     name = column.physical_name
     if file.partition_values and name in file.partition_values:
-        text = file.partition_values[name] or None
-        return ColumnStatistics(text, text, text is None, text is not None)
+        if not (text := file.partition_values[name]):
+            return ColumnStatistics(may_have_value=False)
+        value = resolve_partition_text(text, column)
+        return ColumnStatistics() if isinstance(value, CellError) else ColumnStatistics(value, value, False)
     minimum, maximum, null_count = (
         (values or {}).get(name)
         for values in (statistics.min_values, statistics.max_values, statistics.null_count)

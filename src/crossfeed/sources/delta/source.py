@@ -2,13 +2,13 @@
 
 import re
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pyarrow as pa
 from deltalake.exceptions import TableNotFoundError
 
 from crossfeed.config.sources import DeltaConfig
-from crossfeed.model.errors import ConfigError, DataError, ProblemList
+from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, ProblemList
 from crossfeed.model.names import match_name
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import Column, TableDescription, TableProfile, TableSchema
@@ -70,6 +70,15 @@ class DeltaSource(Source[DeltaConfig]):
                 snapshot.check_feed(ConfigError)
                 snapshot.check_columns(table, ConfigError)
         problems.raise_errors()
+
+    def list_warnings(self) -> list[str]:
+        warnings: list[str] = []
+        for name, section in self.context.config.tables.items():
+            if section.partition_time_zone is None:
+                with suppress(CrossfeedError):  # `check_prerequisites` reports those of the needed tables.
+                    snapshot = self._load_snapshot(self._find_directory(name))
+                    warnings += snapshot.describe_zoneless_columns()
+        return warnings
 
     def open_session(self, request: SessionRequest) -> SourceSession:
         return DeltaSession(self.context, request)

@@ -27,7 +27,7 @@ _MAX_TRUSTED_RETENTION_SECONDS = 60.0  # An unread commit may have shortened the
 
 
 class _ColumnReplacedError(LogGapError):
-    """A captured column has another type, or is another column of the same name."""
+    """A captured column has another type or `partition_time_zone`, or is another column of its name."""
 
 
 class TableCursor(msgspec.Struct, frozen=True):
@@ -124,6 +124,7 @@ class TableLog:
             else:
                 # Only the cursor's list of files shows which actions are repetitions.
                 base = self._snapshot or self._load_base(self.cursor.version, version)
+                self._check_identities(self._list_identities(base))
                 commits = self.commit_files.read_commits(self.cursor.version, version)
                 snapshot = self._check_snapshot(Snapshot(self.directory, commits, base)) if commits else base
                 self._check_earlier_types(base, commits, snapshot)
@@ -168,7 +169,8 @@ class TableLog:
         return snapshot
 
     def _list_identities(self, snapshot: Snapshot) -> dict[str, str]:
-        return {column.name: snapshot.columns[column.name].identity for column in self.table.value_columns}
+        names = (column.name for column in self.table.value_columns if column.name in snapshot.columns)
+        return {name: snapshot.columns[name].identity for name in names}
 
     def _confirm_commit(self, version: int, fingerprint: str | None) -> bool:
         """Return whether the commit file still exists. Raise `LogGapError` if it is another commit's."""
@@ -189,7 +191,7 @@ class TableLog:
             if self.cursor and self.cursor.column_identities.get(name, identity) != identity:
                 raise _ColumnReplacedError(
                     f"{self.directory.label}: column {name!r} was replaced by another column of that name, "
-                    "which changes its values without feed rows"
+                    "or has another partition_time_zone, which changes its values without feed rows"
                 )
 
     def _build_replaced_error(self, evidence: str) -> LogGapError:
