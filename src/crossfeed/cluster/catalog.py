@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.damaged_builds import is_frozen_as_damaged
 from crossfeed.cluster.outdated_plans import PLANNER_VERSION, has_outdated_plan, lacks_error_columns
+from crossfeed.cluster.position_scopes import assign_position_scopes
 from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
 from crossfeed.cluster.source_types import find_retyped_mirrors, update_source_types
 from crossfeed.cluster.table_growth import find_outgrown_builds, measure_row_counts, update_estimates
@@ -318,7 +319,9 @@ class _Reconciliation:
         catalog = replace(
             self._stored.catalog, definitions=tuple(definitions), next_build=next_build, reloaded_views=()
         )
-        return prune_catalog(ViewSnapshot(catalog, self._stored.records))
+        return prune_catalog(
+            ViewSnapshot(assign_position_scopes(catalog, self._config), self._stored.records)
+        )
 
     def _freeze_if_incorrect(self, definition: ViewDefinition) -> ViewDefinition:
         """Stop a build that has no successor, if it might publish wrong rows until the user acts."""

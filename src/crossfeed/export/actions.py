@@ -10,7 +10,13 @@ import pyarrow.json
 import pyarrow.parquet as pq
 
 from crossfeed.export.data_files import DataFile
-from crossfeed.storage.records import Cursor
+from crossfeed.model.position_scopes import (
+    PositionScope,
+    PositionScopes,
+    continue_scopes,
+    get_generation_offset,
+)
+from crossfeed.storage.records import Cursor, ViewRecord
 
 _APPLICATION_ID = "crossfeed"
 # A client may not write a table that has a writer feature which it does not know, but may read it.
@@ -78,6 +84,15 @@ class TableVersion(msgspec.Struct, frozen=True):
     view_version: int
     cursors: tuple[Cursor, ...]
     retention_seconds: int
+    position_scopes: PositionScopes = {}
+
+    def continue_scopes(self, view: ViewRecord) -> PositionScopes:
+        """Return the scopes of the next version. They differ from those of `view` only after a rename."""
+        # A view from release 0.3.0 has no scopes, so one of another name may read other tables.
+        unknown = {
+            item.shard_id.source: PositionScope() for item in self.cursors if view.name != self.view_name
+        }
+        return continue_scopes(unknown | self.position_scopes, view.position_scopes)
 
 
 def encode_commit(old: TableVersion | None, new: TableVersion, is_data_change: bool) -> bytes:
@@ -87,7 +102,8 @@ def encode_commit(old: TableVersion | None, new: TableVersion, is_data_change: b
         {
             "source": cursor.shard_id.source,
             "shard": cursor.shard_id.shard,
-            "generation": cursor.position.generation,
+            "generation": cursor.position.generation
+            + get_generation_offset(new.position_scopes, cursor.shard_id.source),
             "position": cursor.text,
         }
         for cursor in new.cursors

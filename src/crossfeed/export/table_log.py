@@ -176,6 +176,7 @@ class TableLog:
             view.version,
             view.cursors,
             math.ceil(self._retention_seconds),
+            self.head.continue_scopes(view) if self.head else view.position_scopes,
         )
         commit = encode_commit(self.head, version, is_data_change)
         state = _State(version, commit, tuple(self._checkpoints), self._log_checksums)

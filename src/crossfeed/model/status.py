@@ -24,6 +24,7 @@ class ShardStatus(msgspec.Struct, frozen=True):
         message: The cause, if `status` is `stale` or `is_lag_known` is false.
         offset: The `Position.offset` of `position`.
         is_lag_known: False if `complete_at` holds only for a server that may itself be late.
+        generation_offset: What `generation` has above that of the shard's log. See `PositionScope`.
     """
 
     source: str
@@ -35,6 +36,7 @@ class ShardStatus(msgspec.Struct, frozen=True):
     message: str = ""
     offset: int = 0
     is_lag_known: bool = True
+    generation_offset: int = 0
 
 
 def compute_lag(complete_at: float, now: float, is_lag_known: bool) -> float:

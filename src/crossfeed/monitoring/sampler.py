@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.messages import CaptureCounters, CaptureReport
 from crossfeed.config.pipeline import Config
+from crossfeed.model.position_scopes import get_generation_offset
 from crossfeed.model.status import compute_lag
 from crossfeed.monitoring.report import (
     BackfillProgress,
@@ -62,7 +63,8 @@ def describe_build(
         positions.append(
             ShardPosition(
                 *cursor.shard_id,
-                cursor.position.generation,
+                cursor.position.generation
+                + get_generation_offset(record.position_scopes, cursor.shard_id.source),
                 cursor.text,
                 lag,
                 classify_lag(lag, bool(error)),

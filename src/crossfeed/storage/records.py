@@ -23,6 +23,7 @@ from crossfeed.model.access import AccessEstimate, AccessPath
 from crossfeed.model.addresses import Address
 from crossfeed.model.hot_keys import HotKeys
 from crossfeed.model.plan import Mirror, Plan
+from crossfeed.model.position_scopes import PositionScopes
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.row_errors import NO_ERRORS, ViewErrors
 from crossfeed.model.schema import Column, TableSchema
@@ -125,6 +126,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         is_removed: The configuration does not need the build. It stays only as a donor.
         estimates: By mirror name.
         planned_columns: By table label, the names of all columns that the table had when it was planned.
+        position_scopes: None until the build is in a reconciled catalog.
     """
 
     name: str
@@ -142,6 +144,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
     is_outdated: bool = False
     planned_columns: dict[str, tuple[str, ...]] = {}
     planner_version: int = 0
+    position_scopes: PositionScopes | None = None
 
     @property
     def is_frozen(self) -> bool:
@@ -187,12 +190,14 @@ class Catalog(msgspec.Struct, frozen=True):
 
     `applied` is None in a new pipeline, and in one of format 1 until a coordinator has supplied it.
     `reloaded_views` were dropped to be loaded from their sources, so their next builds get no donors.
+    `position_scopes` are, by view name, those of its last build. They outlast the view.
     """
 
     definitions: tuple[ViewDefinition, ...] = ()
     next_build: int = 1
     applied: AppliedDefinitions | None = None
     reloaded_views: tuple[str, ...] = ()
+    position_scopes: dict[str, PositionScopes] = {}
 
 
 class Cursor(msgspec.Struct, frozen=True):
@@ -281,6 +286,7 @@ class ViewRecord(msgspec.Struct, frozen=True):
         hot_keys: By the name of a stage, the keys whose rows are spread over all partitions.
         unpublished: The newest state, if it has a blocking error. The other fields are then those of the last
             version without one, whose objects are kept.
+        position_scopes: Those of the build's definition, for readers.
     """
 
     name: str
@@ -304,6 +310,7 @@ class ViewRecord(msgspec.Struct, frozen=True):
     hot_keys: dict[str, HotKeys] = {}
     errors: ViewErrors = NO_ERRORS
     unpublished: "ViewRecord | None" = None
+    position_scopes: PositionScopes = {}
 
     @property
     def columns(self) -> tuple[Column, ...]:

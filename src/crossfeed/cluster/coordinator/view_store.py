@@ -65,6 +65,8 @@ def open_view_record(
         revision = views.record_revisions[definition.build]
         unpublished = stored.unpublished and replace(stored.unpublished, epoch=epoch)
         record = replace(stored, epoch=epoch, unpublished=unpublished)
+        if record.version is None:  # Release 0.3.0 may have begun the build.
+            record = replace(record, position_scopes=definition.position_scopes or {})
         return OwnedRecord(storage.metadata, key, record, revision)
     return OwnedRecord.acquire(storage.metadata, key, ViewRecord, lambda _: _create_record(definition, epoch))
 
@@ -80,6 +82,7 @@ def _create_record(definition: ViewDefinition, epoch: int) -> ViewRecord:
             for name, estimate in definition.estimates.items()
             if estimate.path != "mirror"
         },
+        position_scopes=definition.position_scopes or {},
     )
 
 

@@ -57,7 +57,10 @@ class WaitTarget(msgspec.Struct, frozen=True):
         for shard in shards:
             head = heads.get(ShardId(shard.source, shard.shard), HeadRead(0, None))
             required_offset = head.offset if self.position is None else 0
-            if (shard.generation, shard.offset) < (head.generation, required_offset):
+            if (shard.generation - shard.generation_offset, shard.offset) < (
+                head.generation,
+                required_offset,
+            ):
                 return False
         if self.position is None:
             return all(shard.complete_at >= self.called_at for shard in shards)
