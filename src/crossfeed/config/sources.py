@@ -114,8 +114,20 @@ class ValkeyTableConfig(TableConfig):
 
 
 class ValkeyConfig(BaseSourceConfig):
+    """A Valkey source.
+
+    Attributes:
+        replica_timeout_seconds: How long a change waits for one replica's acknowledgement before it is
+            published. The default is 30 with Sentinel or a cluster. Otherwise it is 0, which saves up to a
+            second of lag, since nothing is known to promote a replica. Set it if something else does
+            (journal/bugs/valkey/failover-removes-served-rows.md).
+        min_replicas_to_write: The server's setting of that name, for a user who may not run `CONFIG GET`.
+    """
+
     type: Literal["valkey"]
     tables: dict[str, ValkeyTableConfig] = {}
+    replica_timeout_seconds: float | None = Field(default=None, ge=0)
+    min_replicas_to_write: int | None = Field(default=None, ge=1)
 
 
 class WarehouseTableConfig(TableConfig):

@@ -64,12 +64,13 @@ def run_commands(client, commands):
             raise
 
 
-def build_source(url, tables=TABLES):
-    return create_source("crm", 0, ValkeyConfig(type="valkey", urls=[url], tables=tables), "0123456789ab")
+def build_source(url, tables=TABLES, **settings):
+    config = ValkeyConfig(type="valkey", urls=[url], tables=tables, **settings)
+    return create_source("crm", 0, config, "0123456789ab")
 
 
-def build_replica(url, tables=TABLES, **options):
-    source = build_source(url, tables)
+def build_replica(url, tables=TABLES, settings=None, **options):
+    source = build_source(url, tables, **settings or {})
     return Replica(source, [source.describe_table([name]).schema for name in tables], **options)
 
 

@@ -1,13 +1,13 @@
 """A primary with one replica, and no Sentinel."""
 
 import math
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import psycopg
 import pytest
 import valkey
 
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.sources.valkey.replication_info import WriteQuorum
 from crossfeed.sources.valkey.topology import connect_to_primaries
 from crossfeed.testbed.proxy import Proxy
@@ -67,27 +67,29 @@ def test_capture_does_not_stand_in_for_a_lost_replica(servers):
             client.hset("tier:3", "points", 3)
 
 
-def test_write_quorum_needs_no_permission_for_config(servers):
+def test_declared_write_quorum_needs_no_permission_for_config(servers):
     primary, standby, _ = servers
     run_commands(connect(primary), "CONFIG SET min-replicas-to-write 1; ACL SETUSER default -config")
-    build_source(primary.url).check_prerequisites([])
-    with start_replica(primary.url) as replica:
+    build_source(primary.url, min_replicas_to_write=1).check_prerequisites([])
+    with start_replica(primary.url, settings={"min_replicas_to_write": 1}) as replica:
         assert (1,) in replica.rows["tiers"]
         standby.kill()
         with pytest.raises(TransientError, match="min-replicas-to-write 1"):
             replica.read_until(lambda: not replica.session.fetch_head(), timeout=20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="INFO does not show min-replicas-to-write")
 def test_capture_without_permission_for_config_does_not_stand_in_for_a_second_replica(servers):
     primary, _, _ = servers
     client = connect(primary)
     with start_replica(primary.url) as replica:
         run_commands(client, "CONFIG SET min-replicas-to-write 2; ACL SETUSER default -config")
-        with suppress(TransientError):
+        for action in (replica.reopen, lambda: replica.source.check_prerequisites([])):
+            with pytest.raises(ConfigError, match=r"\+config\|get, or declare .* min_replicas_to_write"):
+                action()
+        replica.source = build_source(primary.url, min_replicas_to_write=2)
+        with pytest.raises(TransientError, match="1 current replicas and min-replicas-to-write 2"):
             replica.reopen()
-            replica.catch_up()
-            assert client.info("replication")["min_slaves_good_slaves"] < 2
+        wait_until(lambda: client.info("replication")["min_slaves_good_slaves"] < 2)
 
 
 def test_capture_without_permission_for_config_does_not_stand_in_for_a_late_replica(servers):
@@ -99,7 +101,7 @@ def test_capture_without_permission_for_config_does_not_stand_in_for_a_late_repl
         "slave0": "ip=127.0.0.1,port=6380,state=online,offset=14,lag=5",
         "slave1": "ip=127.0.0.1,port=0,state=online,offset=0,lag=0",
     }
-    with connect_to_primaries(build_source(primary.url).context) as (client,):
+    with connect_to_primaries(build_source(primary.url, min_replicas_to_write=1).context) as (client,):
         assert WriteQuorum(client).is_met(info | {"min_slaves_good_slaves": "2"})
         assert not WriteQuorum(client).is_met(info | {"min_slaves_good_slaves": "1"})
 
@@ -120,21 +122,6 @@ def test_replica_with_a_silent_link_has_no_head(servers):
         replica.read_until(lambda: not replica.session.fetch_head(), timeout=30)
 
 
-@pytest.mark.xfail(strict=True, reason="a version equals the source, which has lost the write")
-def test_published_write_survives_a_failover_that_loses_it(servers):
-    primary, standby, proxy = servers
-    with start_replica(primary.url) as replica:
-        proxy.cut("reset")
-        run_commands(connect(primary), "HSET tier:2 points 2")
-        replica.catch_up()
-        primary.kill()
-        run_commands(connect(standby), "REPLICAOF NO ONE")
-        replica.source = build_replica(standby.url).source
-        replica.reopen()
-        replica.catch_up()
-        assert (2,) in replica.rows["tiers"]
-
-
 def test_replica_that_is_behind_the_stored_position_is_not_scanned(servers):
     primary, standby, proxy = servers
     with start_replica(primary.url) as replica:
@@ -152,20 +139,7 @@ def test_replica_that_is_behind_the_stored_position_is_not_scanned(servers):
         assert (2,) in replica.rows["tiers"] and replica.checkpoint.position.generation == 1
 
 
-@pytest.mark.parametrize(
-    "permission",
-    [
-        "+info",
-        pytest.param(
-            "-info",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="only the new primary shows what it has kept",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("permission", ["+info", "-info"])
 def test_replica_that_is_behind_the_stored_position_after_a_failover_is_not_scanned(
     servers, tmp_path, permission
 ):
@@ -188,6 +162,48 @@ def test_replica_that_is_behind_the_stored_position_after_a_failover_is_not_scan
         replica.reopen()
         replica.catch_up()
         assert (2,) in replica.rows["tiers"]
+
+
+def test_replica_that_is_behind_the_stored_position_after_two_failovers_is_not_scanned(servers, tmp_path):
+    primary, standby, proxy = servers
+    with ExitStack() as stack:
+        second, third = (stack.enter_context(build_server(tmp_path / name)) for name in "cd")
+        replica = stack.enter_context(start_replica(primary.url))
+        for server in (second, third):
+            follow_primary(server, primary)
+        wait_for_offset(standby, fetch_offset(primary))
+        proxy.cut("reset")
+        run_commands(connect(primary), "HSET tier:2 points 2")
+        replica.catch_up()
+        run_commands(connect(standby), "CLIENT PAUSE 600000 WRITE")  # It applies none of its stream.
+        for server in (second, third):
+            wait_for_offset(server, replica.checkpoint.position.offset)
+        primary.kill()
+        run_commands(connect(second), "REPLICAOF NO ONE")
+        for server in (standby, third):
+            follow_primary(server, second)
+        run_commands(connect(third), "REPLICAOF NO ONE")
+        follow_primary(standby, third)
+        replica.source = build_source(standby.url)
+        with pytest.raises(TransientError, match="has not reached the captured offset"):
+            replica.reopen()
+        run_commands(connect(standby), "CLIENT UNPAUSE")
+        wait_for_offset(standby, replica.checkpoint.position.offset)
+        replica.reopen()
+        replica.catch_up()
+        assert (2,) in replica.rows["tiers"]
+
+
+def test_replica_of_an_emptied_primary_is_scanned_without_permission_for_info(servers, tmp_path):
+    primary, standby, _ = servers
+    run_commands(connect(primary), f"HSET tier:2 tier {'a' * 10000}")
+    with build_server(tmp_path / "c") as emptied, start_replica(standby.url) as replica:
+        replica.catch_up()
+        run_commands(connect(emptied), "CONFIG SET repl-diskless-sync-delay 0; ACL SETUSER default -info")
+        follow_primary(standby, emptied)
+        replica.reopen()
+        replica.catch_up()
+        assert not replica.rows["tiers"]
 
 
 def test_replica_is_not_awaited_for_writes_that_a_failover_has_lost(servers, tmp_path):

@@ -64,6 +64,7 @@ class Client:
     def __init__(
         self, context: ShardContext, address: Address, login: Login, timeout: float = TIMEOUT_SECONDS
     ) -> None:
+        self.context = context
         self.connection = Connection(context, address, login, timeout)
         self.refused_slots: set[int] = set()
         self._lock = threading.Lock()

@@ -33,6 +33,7 @@ import time
 from collections import deque
 from collections.abc import Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
+from functools import partial
 
 import msgspec
 
@@ -51,7 +52,7 @@ from crossfeed.sources.valkey.slot_imports import (
 from crossfeed.sources.valkey.state import NodeToken, ResumeToken
 from crossfeed.sources.valkey.table_copy import Difference, TableCopy
 from crossfeed.sources.valkey.table_layout import TableLayout
-from crossfeed.sources.valkey.topology import fetch_slot_claim, list_primaries
+from crossfeed.sources.valkey.topology import fetch_slot_claim, list_cluster_replicas, list_primaries
 
 _HEAD_NUMBER_SHIFT = 24
 _MAX_PENDING_HEAD_COUNT = 10_000
@@ -218,6 +219,7 @@ class Cluster(ServerGroup):
                 node.client, token.replication_id, token.offset, token.selected_database
             )
             node.follower = Follower(node.client, start, list(node.copies.values()))
+            self._add_gate(node.follower, partial(list_cluster_replicas, node.client))
             node.follower.interpreter.imports = token.imports if start.is_continued else {}
             if start.is_continued:
                 node.client.refused_slots.update(token.refused_slots)

@@ -57,7 +57,11 @@ class _PendingRead:
 
 
 class Follower:
-    """Merges the replication stream and reads of keys into `tables`."""
+    """Merges the replication stream and reads of keys into `tables`.
+
+    Attributes:
+        info: The last `INFO replication` that passed `check_server`, at the monotonic `info_time`.
+    """
 
     def __init__(self, client: Client, start: StreamStart, tables: Sequence[TableCopy]) -> None:
         self._client = client
@@ -73,6 +77,8 @@ class Follower:
         self._repeated_keys: dict[TableCopy, set[bytes]] = {table: set() for table in tables}
         self._reads: deque[_PendingRead] = deque()
         info = client.fetch_info("replication")
+        self.info: Mapping[str, str] = info
+        self.info_time = time.monotonic()
         self._is_replica = info["role"] != "master"
         self._promotion_offset = int(info["second_repl_offset"])
         if not self._quorum.is_met(info):
@@ -137,6 +143,7 @@ class Follower:
         if info.get("master_link_status", "up") != "up":
             raise TransientError(f"{label} is a replica that has lost the connection to its primary.")
         self._quorum.check_replicas(info)
+        self.info, self.info_time = info, time.monotonic()
         self.stream.record_head(int(info["master_repl_offset"]), not self._quorum.is_met(info))
 
     def _resolve_database(self) -> None:

@@ -13,10 +13,10 @@ from crossfeed.sources.valkey.client import Client
 
 # Capture announces the port 0.
 _REPLICA_LAG_PATTERN = re.compile(r",port=[1-9]\d*,state=online,offset=\d+,lag=(\d+)")
+_REPLICA_OFFSET_PATTERN = re.compile(r"^ip=(.+),port=([1-9]\d*),state=\w+,offset=(\d+)", re.MULTILINE)
 _CURRENT_CONSUMER_PATTERN = re.compile(r",port=0,state=online,offset=\d+,lag=[01]\b")
 _SETTINGS_LIFETIME_SECONDS = 1.0
-# Without CONFIG GET, INFO shows only that min-replicas-to-write is positive. The lag is the server's default.
-_ASSUMED_SETTINGS = (1, 10)
+_DEFAULT_MAX_LAG_SECONDS = 10  # Of min-replicas-max-lag.
 _UPSTREAM_TIMEOUT_SECONDS = 2.0
 _UPSTREAM_RETRY_SECONDS = 20.0
 _MAX_CHAIN_LENGTH = 8
@@ -29,6 +29,17 @@ def count_replicas(info: Mapping[str, str], max_lag_seconds: int) -> int:
     return sum(int(lag) <= max_lag_seconds for lag in _REPLICA_LAG_PATTERN.findall("\n".join(info.values())))
 
 
+def parse_replica_offsets(info: Mapping[str, str]) -> dict[Address, int]:
+    """Return the offset that each connected real replica has acknowledged."""
+    matches = _REPLICA_OFFSET_PATTERN.findall("\n".join(info.values()))
+    return {Address(host, int(port)): int(offset) for host, port, offset in matches}
+
+
+def _has_previous_log(info: Mapping[str, str]) -> bool:
+    """Return whether the server's log continues one with another replication ID."""
+    return bool(info["master_replid2"].strip("0"))
+
+
 class WriteQuorum:
     """Keeps capture from standing in for a replica under `min-replicas-to-write`.
 
@@ -39,7 +50,8 @@ class WriteQuorum:
 
     def __init__(self, client: Client) -> None:
         self._client = client
-        self._settings = _ASSUMED_SETTINGS
+        self._settings = (0, _DEFAULT_MAX_LAG_SECONDS)
+        self._is_declared = False
         self._expires_at = 0.0
 
     def is_met(self, info: Mapping[str, str]) -> bool:
@@ -52,7 +64,7 @@ class WriteQuorum:
 
     def check_replicas(self, info: Mapping[str, str]) -> None:
         """Raise `TransientError` if a server outside a cluster needs more replicas than it has."""
-        if not self._client.is_cluster_node and not self.is_met(info):
+        if not self.is_met(info) and not self._client.is_cluster_node:
             raise TransientError(
                 f"{self._client.connection.label} has {self._count_good_replicas(info)} current replicas "
                 f"and min-replicas-to-write {self._settings[0]}. Capture stays disconnected, because it "
@@ -63,7 +75,7 @@ class WriteQuorum:
     def _count_good_replicas(self, info: Mapping[str, str]) -> int:
         """The server's own count applies the actual `min-replicas-max-lag`, but is up to a second old."""
         replica_count = count_replicas(info, self._settings[1])
-        if self._settings is not _ASSUMED_SETTINGS:
+        if not self._is_declared:
             return replica_count
         consumer_count = len(_CURRENT_CONSUMER_PATTERN.findall("\n".join(info.values())))
         return min(replica_count, max(int(info["min_slaves_good_slaves"]) - consumer_count, 0))
@@ -72,7 +84,16 @@ class WriteQuorum:
         names = (b"min-replicas-to-write", b"min-replicas-max-lag")
         try:
             reply = self._client.execute("CONFIG", "GET", *names)
-        except ConfigError:
+        except ConfigError as error:
+            # INFO shows only that min-replicas-to-write is positive.
+            if (replica_count := self._client.context.config.min_replicas_to_write) is None:
+                raise ConfigError(
+                    f"{self._client.connection.label} has min-replicas-to-write, for which it would count "
+                    "capture as a replica, and refuses CONFIG GET of that setting.",
+                    f"Grant the user +config|get, or declare the value as min_replicas_to_write in "
+                    f"[sources.{self._client.context.source_name}].",
+                ) from error
+            self._settings, self._is_declared = (replica_count, _DEFAULT_MAX_LAG_SECONDS), True
             self._expires_at = math.inf  # Each denied command would add to the server's ACL log.
             return
         settings = dict(zip(reply[::2], reply[1::2], strict=True))
@@ -91,11 +112,23 @@ class Upstream:
         self._first_info = self._connect_upstream(client.fetch_info("replication"))
         self.has_reached_primary = self._first_info["role"] == "master"
 
-    def get_inherited_offset(self, replication_id: str | None) -> int:
-        """Return up to where the furthest reachable server has the earlier log `replication_id`, or 0."""
-        if self._first_info.get("master_replid2", "") != replication_id:
+    def compute_inherited_offset(self, replication_id: str | None, head_offsets: dict[str, int]) -> float:
+        """Return an upper bound of how much of the earlier log `replication_id` the primary has kept.
+
+        It is 0 if the replica is known to have all of that. `head_offsets` keeps the primary's first offset
+        under each replication ID, because a replica that is always late never reaches the current one.
+        """
+        info = self._first_info
+        if self._top is self._client and self.has_reached_primary:
             return 0
-        return int(self._first_info["second_repl_offset"]) - 1
+        # Without a previous log, the current one began empty, or reached the replica by a full resync.
+        if not _has_previous_log(info):
+            return 0
+        if not self.has_reached_primary:
+            return math.inf
+        if info["master_replid2"] == replication_id:
+            return int(info["second_repl_offset"]) - 1
+        return head_offsets.setdefault(info["master_replid"], int(info["master_repl_offset"]))
 
     def _connect_upstream(self, info: Mapping[str, str]) -> Mapping[str, str]:
         """Go upstream from the server with `info`. Return the `info` of the furthest one that answers."""

@@ -1,9 +1,11 @@
 """The servers of one URL, as a session sees them: one log, with one copy of each table."""
 
 import contextlib
+import math
 from abc import ABC, abstractmethod
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 
 import msgspec
 
@@ -13,15 +15,17 @@ from crossfeed.sources.base import ShardContext
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.connection import Connection
 from crossfeed.sources.valkey.follower import Follower
+from crossfeed.sources.valkey.replica_gate import ReplicaGate, ReplicaHistory
 from crossfeed.sources.valkey.replication_info import Upstream, WriteQuorum, count_replicas
 from crossfeed.sources.valkey.state import ResumeToken, SentinelPrimary
 from crossfeed.sources.valkey.stream import StreamStart, open_stream
 from crossfeed.sources.valkey.table_copy import Difference, TableCopy
 from crossfeed.sources.valkey.table_layout import TableLayout
-from crossfeed.sources.valkey.topology import find_sentinel_primary
+from crossfeed.sources.valkey.topology import ReplicaStates, find_sentinel_primary, list_sentinel_replicas
 from crossfeed.sources.valkey.urls import SourceUrl
 
 _MAX_REPLICA_LAG_SECONDS = 5
+_DEFAULT_REPLICA_TIMEOUT_SECONDS = 30.0
 
 
 class ServerGroup(ABC):
@@ -29,6 +33,7 @@ class ServerGroup(ABC):
 
     Attributes:
         copies: Each server's copy of each table, by the name of its stored state.
+        gates: One for each primary whose replicas are awaited, once the streams are open.
     """
 
     copies: dict[str, TableCopy]
@@ -40,7 +45,12 @@ class ServerGroup(ABC):
         position: Position,
         resources: contextlib.ExitStack,
         sentinel_primary: SentinelPrimary | None,
+        history: ReplicaHistory,
     ) -> None:
+        self.gates: list[ReplicaGate] = []
+        self._history = history
+        self._listing_executor = ThreadPoolExecutor(4, "replica-listing")
+        resources.callback(self._listing_executor.shutdown, wait=False, cancel_futures=True)
         self._context = context
         self._url = url
         self._generation, self._offset = position.log_offset
@@ -89,15 +99,24 @@ class ServerGroup(ABC):
     def commit_position(self) -> Checkpoint:
         """Return the checkpoint of the exact state, whose differences the copies have just committed."""
 
+    def _add_gate(self, follower: Follower, list_replicas: Callable[[], ReplicaStates | None] | None) -> None:
+        """`list_replicas` is None if neither Sentinel nor a cluster promotes the server's replicas."""
+        timeout_seconds = self._context.config.replica_timeout_seconds
+        if timeout_seconds is None and list_replicas:
+            timeout_seconds = _DEFAULT_REPLICA_TIMEOUT_SECONDS
+        if timeout_seconds:
+            list_replicas, executor = list_replicas or (lambda: None), self._listing_executor
+            self.gates.append(ReplicaGate(follower, list_replicas, executor, self._history, timeout_seconds))
+
     def _open_stream(
         self,
         client: Client,
         replication_id: str | None,
         offset: int,
         selected_database: int | None,
-        inherited_offset: int = 0,
+        inherited_offset: float = 0,
     ) -> StreamStart:
-        """`inherited_offset` is how much of `replication_id` the primary has kept through a failover."""
+        """`inherited_offset` bounds how much of `replication_id` the primary has kept through failovers."""
 
         def connect() -> Connection:
             connection = Connection(self._context, client.connection.address, self._url.login)
@@ -109,7 +128,10 @@ class ServerGroup(ABC):
         min_offset = offset if info["master_replid"] == replication_id else min(offset, inherited_offset)
         if int(info["master_repl_offset"]) < min_offset:
             raise TransientError(
-                f"{client.connection.label} is a replica that has not reached the captured offset {offset}."
+                f"{client.connection.label} is a replica that has not reached the captured offset {offset}.",
+                "If a failover has lost that offset, let the user run INFO on the replica's primary."
+                if inherited_offset == math.inf and info["master_replid"] != replication_id
+                else None,
             )
         return open_stream(connect, client, replication_id, offset, selected_database)
 
@@ -137,10 +159,16 @@ class SingleServer(ServerGroup):
             self._token.replication_id,
             self._offset,
             self._token.selected_database,
-            self._upstream.get_inherited_offset(self._token.replication_id),
+            self._upstream.compute_inherited_offset(
+                self._token.replication_id, self._history.first_head_offsets
+            ),
         )
         self._generation += not start.is_continued
         self._follower = Follower(self._client, start, list(self.copies.values()))
+        list_replicas = partial(
+            list_sentinel_replicas, self._context, self._url, self._client.connection.address
+        )
+        self._add_gate(self._follower, list_replicas if self._url.sentinel_service else None)
 
     def advance(self, duration: float) -> bool:
         return self._follower.advance(duration)

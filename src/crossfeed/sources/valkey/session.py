@@ -33,6 +33,7 @@ from crossfeed.sources.base import (
 )
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.cluster import Cluster
+from crossfeed.sources.valkey.replica_gate import CheckpointQueue, ReplicaHistory
 from crossfeed.sources.valkey.server_group import SingleServer
 from crossfeed.sources.valkey.state import ChunkDescriptor, ResumeToken, StateLog, decode_record
 from crossfeed.sources.valkey.table_copy import Difference
@@ -50,7 +51,9 @@ _ROW_OVERHEAD_BYTES = 256
 
 
 class ValkeySession(SourceSession):
-    def __init__(self, context: ShardContext[ValkeyConfig], request: SessionRequest) -> None:
+    def __init__(
+        self, context: ShardContext[ValkeyConfig], request: SessionRequest, history: ReplicaHistory
+    ) -> None:
         if request.checkpoint and not request.state:
             raise LogGapError(f"{context.label}: the stored checkpoint has no stored copy of the keys.")
         self._waits = context.waits
@@ -85,17 +88,18 @@ class ValkeySession(SourceSession):
             if token and bool(token.nodes) != client.is_cluster_node:
                 raise LogGapError(f"{context.label} has entered or left cluster mode.")
             group_type = Cluster if client.is_cluster_node else SingleServer
-            self._servers = group_type(context, url, position, self._connections, primary)
+            self._servers = group_type(context, url, position, self._connections, primary, history)
             self._servers.create_copies(client, list(self._layouts.values()), token)
             self._restore_copies(request.state, url.login.database)
             for copy in self._servers.copies.values():
                 if copy.layout.schema.name in request.repairing_tables:
                     copy.start_scan()
             self._servers.open_streams()
+            self._queue = CheckpointQueue(self._servers.gates)
             on_error.pop_all()
 
     def read_log(self, duration: float) -> LogBatch:
-        if not self._batches and self._servers.advance(duration):
+        if not self._batches and self._servers.advance(duration) and self._queue.is_checkpoint_due():
             try:
                 self._commit()
                 self._has_skipped_to_head = False
@@ -105,6 +109,12 @@ class ValkeySession(SourceSession):
                     raise
                 self._has_skipped_to_head = True
                 self._servers.require_head()
+        if not self._batches:
+            self._batches += self._queue.release_batches()
+        self._waits.set_wait(
+            "awaited replicas", None if self._batches else self._queue.describe_awaited_replicas()
+        )
+        self._waits.set_wait("bypassed replicas", self._queue.describe_bypassed_replicas())
         self._waits.set_wait("valkey", self._servers.describe_wait())
         return self._batches.popleft() if self._batches else LogBatch({}, None)
 
@@ -177,9 +187,8 @@ class ValkeySession(SourceSession):
             self._committed_offset = checkpoint.position.log_offset
         self._new_names.clear()
         self._redefined_names.clear()
-        self._batches += [LogBatch(changes, None) for changes in batches[:-1]]
-        state_update = self._state_log.build_update(differences)
-        self._batches.append(LogBatch(batches[-1], checkpoint, state_update))
+        last_batch = LogBatch(batches[-1], checkpoint, self._state_log.build_update(differences))
+        self._queue.add_checkpoint([*(LogBatch(changes, None) for changes in batches[:-1]), last_batch])
 
 
 def _encode_descriptors(chunk_count: int, start_offset: LogOffset) -> list[bytes]:

@@ -12,11 +12,12 @@ from crossfeed.model.errors import ConfigError, ProblemList
 from crossfeed.model.names import find_name_matches
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import TableDescription, TableSchema
-from crossfeed.sources.base import RowReplay, SessionRequest, Source, SourceSession
+from crossfeed.sources.base import RowReplay, SessionRequest, ShardContext, Source, SourceSession
 from crossfeed.sources.identity import SourceIdentity
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.packed_values import pack_fields, unpack_columns
 from crossfeed.sources.valkey.replay import KeyReplay
+from crossfeed.sources.valkey.replica_gate import ReplicaHistory
 from crossfeed.sources.valkey.replication_info import WriteQuorum
 from crossfeed.sources.valkey.session import ValkeySession
 from crossfeed.sources.valkey.slot_imports import compute_slot, expand_ranges
@@ -30,6 +31,10 @@ _SAMPLE_KEY_COUNT = 1000
 
 class ValkeySource(Source[ValkeyConfig]):
     computes_logged_rows = True
+
+    def __init__(self, context: ShardContext[ValkeyConfig]) -> None:
+        super().__init__(context)
+        self._replica_history = ReplicaHistory()
 
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
         layout = TableLayout(self.context, self._resolve_table_name(".".join(name_parts)))
@@ -75,7 +80,7 @@ class ValkeySource(Source[ValkeyConfig]):
         problems.raise_errors()
 
     def open_session(self, request: SessionRequest) -> SourceSession:
-        return ValkeySession(self.context, request)
+        return ValkeySession(self.context, request, self._replica_history)
 
     @contextlib.contextmanager
     def open_table_reader(self, table: TableSchema) -> Iterator[Iterator[pa.Table]]:

@@ -2,7 +2,8 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
-from typing import NamedTuple
+from itertools import chain
+from typing import Literal, NamedTuple
 
 import hiredis
 from msgspec.structs import replace
@@ -20,6 +21,9 @@ from crossfeed.sources.valkey.urls import SourceUrl, parse_url
 _SENTINEL_TIMEOUT_SECONDS = 2.0
 _MAX_PEER_PING_MS = 1000
 _SLOT_COUNT = 16384
+
+ReplicaStates = dict[Address, Literal["promotable", "down", "excluded"]]
+"""The replicas that Sentinel or a cluster knows. An `excluded` one is configured never to be promoted."""
 
 
 class Primary(NamedTuple):
@@ -164,6 +168,31 @@ def find_sentinel_primary(
     raise next(result for result in results if isinstance(result, CrossfeedError))
 
 
+def list_sentinel_replicas(context: ShardContext, url: SourceUrl, primary: Address) -> ReplicaStates | None:
+    """Return None if no Sentinel lists them. A replica is `promotable` if any Sentinel considers it so."""
+
+    def ask_sentinel(address: Address) -> list[list[bytes]] | None:
+        try:
+            with closing(Connection(context, address, url.sentinel_login, _SENTINEL_TIMEOUT_SECONDS)) as link:
+                return link.execute("SENTINEL", "REPLICAS", url.sentinel_service or "")
+        except CrossfeedError:
+            return None
+
+    results = map_in_threads(ask_sentinel, url.addresses, len(url.addresses))
+    listings = [result for result in results if result is not None]
+    states: ReplicaStates = {}
+    for item in chain.from_iterable(listings):
+        fields = dict(zip(item[::2], item[1::2], strict=True))
+        address = Address(fields[b"ip"].decode(), int(fields[b"port"]))
+        # The port 0 is capture's. During a failover, the new primary is still listed.
+        if address.port and address != primary and states.get(address) != "promotable":
+            is_excluded = fields[b"slave-priority"] == b"0"
+            # A replaced primary has no `master-host` until it is a replica, and cannot be promoted before.
+            is_down = b"s_down" in fields[b"flags"] or fields[b"master-host"] == b"?"
+            states[address] = "excluded" if is_excluded else "down" if is_down else "promotable"
+    return states if listings else None
+
+
 def _is_isolated(sentinel: Connection, service: str) -> bool | None:
     """Return whether the peers that do not answer `sentinel` are a majority, or None if it does not say."""
     (peers,) = sentinel.execute_pipeline([("SENTINEL", "SENTINELS", service)])
@@ -213,14 +242,14 @@ def list_primaries(client: Client) -> list[Primary]:
         node_id, endpoint, flag_text, _, _, _, _, _, *slots = line.split()
         flags = set(flag_text.split(","))
         socket_text, hostname = [*endpoint.split(","), ""][:2]
-        ip, _, port = socket_text.partition("@")[0].rpartition(":")
+        ip, port = _parse_endpoint(endpoint)
         if "master" not in flags:
             continue
         if flags.isdisjoint({"fail", "noaddr", "handshake"}):
             host = hostname or ip or client.connection.address.host
             ranges = _parse_slot_ranges(slots)
             slot_count += sum(last - first + 1 for first, last in ranges)
-            primaries.append(Primary(node_id, Address(host, int(port)), bool(ranges)))
+            primaries.append(Primary(node_id, Address(host, port), bool(ranges)))
         elif slots:
             raise TransientError(
                 f"{client.connection.label}: the cluster's primary {socket_text} has failed, and no replica "
@@ -237,6 +266,23 @@ def list_primaries(client: Client) -> list[Primary]:
             "Check that the node is a member of the cluster, and that every slot is assigned.",
         )
     return sorted(primaries)
+
+
+def list_cluster_replicas(client: Client) -> ReplicaStates:
+    """Return the replicas of `client`'s node."""
+    rows = [line.split() for line in client.execute("CLUSTER", "NODES").decode().splitlines()]
+    own_id = next(row[0] for row in rows if "myself" in row[2].split(","))
+    flag_sets = {_parse_endpoint(row[1]): row[2].split(",") for row in rows if row[3] == own_id}
+    return {
+        address: "excluded" if "nofailover" in flags else "down" if "fail" in flags else "promotable"
+        for address, flags in flag_sets.items()
+    }
+
+
+def _parse_endpoint(endpoint: str) -> Address:
+    """Parse `IP:PORT@BUS_PORT[,HOSTNAME]`."""
+    ip, _, port = endpoint.partition("@")[0].rpartition(":")
+    return Address(ip, int(port))
 
 
 def fetch_slot_claim(client: Client) -> SlotClaim:

@@ -1,0 +1,175 @@
+"""Holds checkpoints back until the replicas that a failover can promote have acknowledged them.
+
+Replication is asynchronous, and capture may be ahead of every replica. A failover would then remove rows that
+were served. A replica that delays a checkpoint for `replica_timeout_seconds` is *bypassed* until it has
+caught up, so that it cannot stop the views.
+"""
+
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+from concurrent.futures import Executor, Future
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from crossfeed.model.addresses import Address
+from crossfeed.sources.base import LogBatch
+from crossfeed.sources.valkey.follower import Follower
+from crossfeed.sources.valkey.replication_info import parse_replica_offsets
+from crossfeed.sources.valkey.topology import ReplicaStates
+
+_INFO_INTERVAL_SECONDS = 0.1
+_LISTING_LIFETIME_SECONDS = 5.0
+# A replica acknowledges its offset once a second, so a current one is up to that far behind.
+_CAUGHT_UP_SECONDS = 2.0
+_MIN_CHECKPOINT_INTERVAL_SECONDS = 0.2
+_MAX_HELD_BYTES = 128 << 20
+_DISCONNECTED_OFFSET = -1
+
+
+@dataclass
+class ReplicaHistory:
+    """What the sessions of one source share, so that a reconnection does not restart a wait.
+
+    Attributes:
+        delay_seconds: By replica, how long it has been delaying a checkpoint.
+        first_head_offsets: By replication ID, the first offset that was read from a replica's primary.
+    """
+
+    delay_seconds: dict[Address, float] = field(default_factory=dict)
+    first_head_offsets: dict[str, int] = field(default_factory=dict)
+
+
+class ReplicaGate:
+    """Tracks the replicas of the primary that `follower` reads. `list_replicas` runs in `executor`."""
+
+    def __init__(
+        self,
+        follower: Follower,
+        list_replicas: Callable[[], ReplicaStates | None],
+        executor: Executor,
+        history: ReplicaHistory,
+        timeout_seconds: float,
+    ) -> None:
+        self.follower = follower
+        self.awaited_replicas: set[Address] = set()
+        self.bypassed_replicas: set[Address] = set()
+        self._list_replicas = list_replicas
+        self._executor = executor
+        self._timeout_seconds = timeout_seconds
+        self._delay_seconds = history.delay_seconds
+        self._earlier_delay_seconds = dict(history.delay_seconds)
+        self._listing: ReplicaStates | None = None
+        self._pending_listing: Future[ReplicaStates | None] | None = executor.submit(list_replicas)
+        self._listed_at: float | None = None
+        self._seen_replicas: set[Address] = set()
+        self._head_samples: deque[tuple[float, int]] = deque()
+
+    def is_acknowledged(self, offset: int, held_seconds: float) -> bool:
+        """Return whether a checkpoint at `offset`, which has been held for `held_seconds`, may be stored."""
+        if self.awaited_replicas and time.monotonic() - self.follower.info_time >= _INFO_INTERVAL_SECONDS:
+            self.follower.fetch_head_offset()
+        self._refresh_listing()
+        if self._listed_at is None:
+            return False
+        caught_up_offset = self._sample_head()
+        self.awaited_replicas, self.bypassed_replicas = set(), set()
+        for address, acknowledged_offset in self._list_acknowledged_offsets().items():
+            is_bypassed = self._delay_seconds.get(address, 0.0) >= self._timeout_seconds
+            if acknowledged_offset >= (caught_up_offset if is_bypassed else offset):
+                self._delay_seconds.pop(address, None)
+                self._earlier_delay_seconds.pop(address, None)
+                is_bypassed = False
+            if acknowledged_offset < offset and not is_bypassed:
+                self._delay_seconds[address] = self._earlier_delay_seconds.get(address, 0.0) + held_seconds
+                is_down = self._listing is not None and self._listing.get(address) == "down"
+                if is_down and acknowledged_offset == _DISCONNECTED_OFFSET:
+                    self._delay_seconds[address] = self._timeout_seconds
+                is_bypassed = self._delay_seconds[address] >= self._timeout_seconds
+                if not is_bypassed:
+                    self.awaited_replicas.add(address)
+            if is_bypassed:
+                self.bypassed_replicas.add(address)
+        return not self.awaited_replicas
+
+    def _refresh_listing(self) -> None:
+        """A listing that is None or slow leaves the previous one in effect."""
+        if (pending := self._pending_listing) is None:
+            if time.monotonic() - (self._listed_at or 0.0) >= _LISTING_LIFETIME_SECONDS:
+                self._pending_listing = self._executor.submit(self._list_replicas)
+        elif pending.done():
+            if (listing := pending.result()) is not None:
+                self._listing = listing
+            self._pending_listing, self._listed_at = None, time.monotonic()
+
+    def _sample_head(self) -> int:
+        """Return the primary's offset of about `_CAUGHT_UP_SECONDS` ago."""
+        now, samples = time.monotonic(), self._head_samples
+        samples.append((now, int(self.follower.info["master_repl_offset"])))
+        while now - samples[0][0] > _CAUGHT_UP_SECONDS:
+            samples.popleft()
+        return samples[0][1]
+
+    def _list_acknowledged_offsets(self) -> dict[Address, int]:
+        """Return the offset of each connected or listed replica, except those that are never promoted."""
+        offsets = parse_replica_offsets(self.follower.info)
+        self._seen_replicas |= offsets.keys()
+        if self._listing is None:
+            return dict.fromkeys(self._seen_replicas, _DISCONNECTED_OFFSET) | offsets
+        # The primary may know a replica under another address than the one that a cluster announces.
+        if len(offsets) < len(self._listing):
+            offsets = dict.fromkeys(self._listing, _DISCONNECTED_OFFSET) | offsets
+        return {
+            address: item for address, item in offsets.items() if self._listing.get(address) != "excluded"
+        }
+
+
+class _HeldCheckpoint(NamedTuple):
+    batches: list[LogBatch]
+    offsets: list[int]
+    created_at: float
+    byte_count: int
+
+
+class CheckpointQueue:
+    """The checkpoints that have yet to pass all `gates`, oldest first."""
+
+    def __init__(self, gates: Sequence[ReplicaGate]) -> None:
+        self._gates = gates
+        self._held: deque[_HeldCheckpoint] = deque()
+
+    def is_checkpoint_due(self) -> bool:
+        """Checkpoints get rarer during a long wait. The changes in between collapse in the table copies."""
+        if not self._held:
+            return True
+        now = time.monotonic()
+        interval = max(_MIN_CHECKPOINT_INTERVAL_SECONDS, (now - self._held[0].created_at) / 4)
+        is_full = sum(item.byte_count for item in self._held) >= _MAX_HELD_BYTES
+        return now - self._held[-1].created_at >= interval and not is_full
+
+    def add_checkpoint(self, batches: list[LogBatch]) -> None:
+        """`batches` end at the streams' current offsets."""
+        byte_count = sum(changes.rows.nbytes for batch in batches for changes in batch.changes.values())
+        offsets = [gate.follower.stream.offset for gate in self._gates]
+        self._held.append(_HeldCheckpoint(batches, offsets, time.monotonic(), byte_count))
+
+    def release_batches(self) -> list[LogBatch]:
+        """Remove the checkpoints that may be stored, and return their batches."""
+        batches = []
+        while self._held:
+            oldest = self._held[0]
+            pairs = zip(self._gates, oldest.offsets, strict=True)
+            held_seconds = time.monotonic() - oldest.created_at
+            results = [gate.is_acknowledged(offset, held_seconds) for gate, offset in pairs]
+            if not all(results):
+                break
+            batches += self._held.popleft().batches
+        return batches
+
+    def describe_awaited_replicas(self) -> str | None:
+        names = ", ".join(sorted(str(item) for gate in self._gates for item in gate.awaited_replicas))
+        return f"replica {names} to acknowledge the log" if names else None
+
+    def describe_bypassed_replicas(self) -> str | None:
+        names = ", ".join(sorted(str(item) for gate in self._gates for item in gate.bypassed_replicas))
+        return f"replica {names} to catch up, and meanwhile publishes changes without it" if names else None

@@ -1,0 +1,170 @@
+"""Changes are published only once the replicas that a failover can promote have acknowledged them."""
+
+from contextlib import ExitStack
+from dataclasses import dataclass
+
+import pytest
+
+from crossfeed.testbed.servers.valkey_groups import SentinelServer, ValkeyClusterNode
+from tests.sources.valkey.support import build_server, build_source, connect, run_commands, start_replica
+from tests.waiting import wait_until
+
+
+@dataclass
+class Group:
+    primary: object
+    standby: object
+    url: str
+    settings: dict
+    sentinel: object = None
+
+
+def start_cluster(directory, stack):
+    primary, standby = nodes = [ValkeyClusterNode(directory / name) for name in "ab"]
+    for node in nodes:
+        stack.callback(node.kill)
+        node.start()
+    client = connect(primary)
+    run_commands(client, "CONFIG SET repl-diskless-sync-delay 0; CLUSTER ADDSLOTSRANGE 0 16383")
+    run_commands(client, f"CLUSTER MEET 127.0.0.1 {standby.port} {standby.bus_port}")
+    node_id = client.execute_command("CLUSTER", "MYID")
+    wait_until(lambda: node_id in connect(standby).execute_command("CLUSTER", "NODES"))
+    connect(standby).execute_command("CLUSTER", "REPLICATE", node_id)
+    wait_until(lambda: client.execute_command("CLUSTER", "REPLICAS", node_id))
+    wait_until(lambda: b"cluster_state:ok" in client.execute_command("CLUSTER", "INFO"))
+    return Group(primary, standby, primary.url, {})
+
+
+@pytest.fixture
+def group(request, tmp_path, monkeypatch):
+    monkeypatch.setattr("crossfeed.sources.waits.REPORT_DELAY", 0)
+    with ExitStack() as stack:
+        if request.param == "cluster":
+            group = start_cluster(tmp_path, stack)
+        else:
+            primary, standby = (stack.enter_context(build_server(tmp_path / name)) for name in "ab")
+            run_commands(connect(primary), "CONFIG SET repl-diskless-sync-delay 0")
+            run_commands(connect(standby), f"REPLICAOF 127.0.0.1 {primary.port}")
+            group = Group(primary, standby, primary.url, {"replica_timeout_seconds": 30})
+        wait_until(lambda: connect(group.standby).info("replication").get("master_link_status") == "up")
+        if request.param == "sentinel":
+            group.sentinel = stack.enter_context(SentinelServer(tmp_path / "sentinel", group.primary))
+            group.url, group.settings = f"{group.sentinel.url}?sentinel_service=main", {}
+            wait_for_sentinel_field(group, b"master-link-status", b"ok")
+        run_commands(connect(group.primary), "HSET tier:1 points 1")
+        yield group
+
+
+def wait_for_sentinel_field(group, name, value):
+    def has_value():
+        replies = connect(group.sentinel).execute_command("SENTINEL", "REPLICAS", "main")
+        return any(value == reply[reply.index(name) + 1] for reply in replies)
+
+    wait_until(has_value)
+
+
+def read_until_wait(replica, subject):
+    waits = replica.source.context.waits
+    wait_until(lambda: [replica.read_batch(), subject in (waits.describe_overdue() or "")][1], timeout=20)
+
+
+def disconnect_standby(group):
+    run_commands(connect(group.standby), "CONFIG SET masterauth wrong; CLIENT KILL TYPE master")
+
+
+def assert_write_is_held(group, replica, customer_id):
+    run_commands(connect(group.primary), f"HSET tier:{customer_id} points 2")
+    read_until_wait(replica, f"127.0.0.1:{group.standby.port} to acknowledge")
+    for _ in range(20):
+        replica.read_batch()
+    assert (customer_id,) not in replica.rows["tiers"]
+
+
+@pytest.mark.parametrize("group", ["sentinel", "cluster", "standalone"], indirect=True)
+def test_published_write_survives_a_failover(group):
+    with start_replica(group.url, settings=group.settings) as replica:
+        replica.catch_up()
+        disconnect_standby(group)
+        assert_write_is_held(group, replica, 2)
+        published_rows, generation = dict(replica.rows["tiers"]), replica.checkpoint.position.generation
+        group.primary.kill()
+        is_cluster = isinstance(group.standby, ValkeyClusterNode)
+        client = connect(group.standby)
+        run_commands(client, "CLUSTER FAILOVER TAKEOVER" if is_cluster else "REPLICAOF NO ONE")
+        replica.source = build_source(group.standby.url)
+        replica.reopen()
+        replica.catch_up()
+        assert replica.rows["tiers"] == published_rows and list(published_rows) == [(1,)]
+        assert replica.checkpoint.position.generation == generation
+
+
+@pytest.mark.parametrize("group", ["sentinel", "cluster"], indirect=True)
+def test_replica_that_is_disconnected_at_the_start_of_a_session_is_awaited(group):
+    with start_replica(group.url) as replica:
+        disconnect_standby(group)
+        replica.source = build_source(group.url)
+        replica.reopen()
+        assert_write_is_held(group, replica, 2)
+        connect(group.standby).config_set("masterauth", "")
+        replica.catch_up()
+        assert (2,) in replica.rows["tiers"]
+
+
+@pytest.mark.parametrize("group", ["sentinel", "cluster"], indirect=True)
+def test_replica_is_bypassed_after_the_timeout_until_it_has_caught_up(group):
+    def is_awaited_again():
+        replica.catch_up()
+        return "to catch up" not in (replica.source.context.waits.describe_overdue() or "")
+
+    with start_replica(group.url, settings={"replica_timeout_seconds": 2}) as replica:
+        disconnect_standby(group)
+        run_commands(connect(group.primary), "HSET tier:2 points 2")
+        replica.catch_up()
+        assert (2,) in replica.rows["tiers"]
+        read_until_wait(replica, f"127.0.0.1:{group.standby.port} to catch up")
+        connect(group.standby).config_set("masterauth", "")
+        wait_until(is_awaited_again)
+        disconnect_standby(group)
+        run_commands(connect(group.primary), "HSET tier:3 points 3")
+        read_until_wait(replica, "to acknowledge")
+        assert (3,) not in replica.rows["tiers"]
+
+
+@pytest.mark.parametrize("group", ["sentinel"], indirect=True)
+def test_reconnections_do_not_restart_the_timeout(group):
+    def reconnect_and_read():
+        replica.reopen()
+        for _ in range(5):
+            replica.read_batch()
+        return (2,) in replica.rows["tiers"]
+
+    with start_replica(group.url, settings={"replica_timeout_seconds": 2}) as replica:
+        disconnect_standby(group)
+        run_commands(connect(group.primary), "HSET tier:2 points 2")
+        wait_until(reconnect_and_read)
+
+
+@pytest.mark.parametrize("group", ["sentinel", "cluster"], indirect=True)
+def test_replica_that_is_never_promoted_is_not_awaited(group):
+    if group.sentinel:
+        run_commands(connect(group.standby), "CONFIG SET replica-priority 0")
+        wait_for_sentinel_field(group, b"slave-priority", b"0")
+    else:
+        run_commands(connect(group.standby), "CONFIG SET cluster-replica-no-failover yes")
+        wait_until(lambda: b"nofailover" in connect(group.primary).execute_command("CLUSTER", "NODES"))
+    disconnect_standby(group)
+    with start_replica(group.url, settings={"replica_timeout_seconds": 600}) as replica:
+        assert (1,) in replica.rows["tiers"] and replica.source.context.waits.describe_overdue() is None
+
+
+@pytest.mark.parametrize("group", ["sentinel"], indirect=True)
+def test_replaced_primary_is_not_awaited_after_a_failover(group):
+    sentinel = connect(group.sentinel)
+    wait_until(lambda: connect(group.standby).exists("tier:1"))
+    group.primary.kill()
+    run_commands(sentinel, "SENTINEL FAILOVER main")
+    wait_for_sentinel_field(group, b"port", b"%d" % group.primary.port)
+    run_commands(sentinel, "SENTINEL SET main down-after-milliseconds 600000")
+    with start_replica(group.url, settings={"replica_timeout_seconds": 600}) as replica:
+        assert (1,) in replica.rows["tiers"]
+        read_until_wait(replica, f"127.0.0.1:{group.primary.port} to catch up")
