@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 
 from crossfeed.model.access import AccessReport
+from crossfeed.model.repairs import RepairSummary
 from crossfeed.model.status import LAGGING_THRESHOLD, MAX_LAG_SECONDS, EgressTotal, Freshness
 
 STATUS_KEY = "status"
@@ -92,6 +93,7 @@ class CaptureStatus(msgspec.Struct, frozen=True):
     source_cost: float
     forwarded_cost: float
     wait: str | None = None
+    last_repair: RepairSummary | None = None
 
 
 class ExportStatus(msgspec.Struct, frozen=True):

@@ -169,6 +169,7 @@ class StatusSampler:
                 compute_cost(totals["source_byte_count"], cost_per_gb),
                 compute_cost(totals["forwarded_byte_count"], cost_per_gb),
                 report.wait if report else None,
+                report.record.last_repair if report else None,
             )
 
 

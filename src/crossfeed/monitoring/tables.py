@@ -81,6 +81,7 @@ def build_tables(status: PipelineStatus) -> list[TextTable]:
     )
     egress_headers = ("Source", "Cause", "Queries", "Read", "Forwarded", "Cost, read / forwarded")
     access_headers = ("View", "Table", "Path", "Rows", "Size", "Recent batches", "Hit rate", "Reason")
+    repair_headers = ("Source", "Time (UTC)", "Changed rows", "Cause")
     export_headers = ("View", "Location", "Table version", "View version", "Lag")
     position_headers = ("View", "Source", "Status", "Lag", "Committed lag", "Position")
     nodes = [(node.role, node.address, node.detail) for node in status.nodes]
@@ -91,6 +92,7 @@ def build_tables(status: PipelineStatus) -> list[TextTable]:
             "Views", ("View", "Version", "Slowest", "Status", "Lag"), list(map(_build_view_row, views))
         ),
         TextTable("Sources", source_headers, list(_list_source_rows(status))),
+        TextTable("Last repairs", repair_headers, list(_list_repair_rows(status))),
         TextTable("Roles", ("Role", "Connected", "Status", "Nodes lost"), list(_list_role_rows(status))),
         TextTable(
             "Events", ("Time (UTC)", "Event"), [(format_time(e.time), e.message) for e in status.events]
@@ -190,6 +192,13 @@ def _list_source_rows(status: PipelineStatus) -> Iterator[tuple[str, ...]]:
             *map(format_bytes, rates),
             f"{' / '.join(costs)} {status.currency}" if item.cost_per_gb else "no price set",
         )
+
+
+def _list_repair_rows(status: PipelineStatus) -> Iterator[tuple[str, ...]]:
+    for item in status.sources:
+        if repair := item.last_repair:
+            row_count = f"{repair.changed_row_count:,}"
+            yield (f"{item.source}/{item.shard}", format_time(repair.ended_at), row_count, repair.cause)
 
 
 def _list_egress_rows(status: PipelineStatus) -> Iterator[tuple[str, ...]]:

@@ -105,6 +105,7 @@ class LogBatch:
         table_errors: By table name, why it has no valid contents at `checkpoint`. Only its views wait. Its
             changes are complete again at the first checkpoint without an error, so it needs no repair.
             A key from `list_pair_keys` holds only the views that read both of its tables.
+        resync_cause: If the changes since the last checkpoint come from a scan instead of the log, why.
     """
 
     changes: dict[str, Changes]
@@ -112,6 +113,7 @@ class LogBatch:
     state_update: StateUpdate | None = None
     table_gaps: dict[str, str] = field(default_factory=dict)
     table_errors: dict[str, str] = field(default_factory=dict)
+    resync_cause: str = ""
 
 
 @dataclass(frozen=True)

@@ -25,6 +25,7 @@ from crossfeed.model.hot_keys import HotKeys
 from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.position_scopes import PositionScopes
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
+from crossfeed.model.repairs import RepairSummary
 from crossfeed.model.row_errors import NO_ERRORS, ViewErrors
 from crossfeed.model.schema import Column, TableSchema
 from crossfeed.model.stored_view import StoredView
@@ -449,6 +450,7 @@ class CaptureRecord(msgspec.Struct, frozen=True):
     unknown_lag_cause: str = ""
     awaited_shards: frozenset[int] = frozenset()
     compared_locations: frozenset[str] = frozenset()
+    last_repair: RepairSummary | None = None
 
     def find_backfill(self, build: int, table_name: str, repair_number: int = 0) -> Backfill | None:
         return next((item for item in self.backfills if item.matches(build, table_name, repair_number)), None)

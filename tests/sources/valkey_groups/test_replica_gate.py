@@ -16,6 +16,7 @@ class Group:
     standby: object
     url: str
     settings: dict
+    promotion_commands: str = "REPLICAOF NO ONE"
     sentinel: object = None
 
 
@@ -32,7 +33,9 @@ def start_cluster(directory, stack):
     connect(standby).execute_command("CLUSTER", "REPLICATE", node_id)
     wait_until(lambda: client.execute_command("CLUSTER", "REPLICAS", node_id))
     wait_until(lambda: b"cluster_state:ok" in client.execute_command("CLUSTER", "INFO"))
-    return Group(primary, standby, primary.url, {})
+    return Group(
+        primary, standby, primary.url, {}, f"CLUSTER FAILOVER TAKEOVER; CLUSTER FORGET {node_id.decode()}"
+    )
 
 
 @pytest.fixture
@@ -88,9 +91,7 @@ def test_published_write_survives_a_failover(group):
         assert_write_is_held(group, replica, 2)
         published_rows, generation = dict(replica.rows["tiers"]), replica.checkpoint.position.generation
         group.primary.kill()
-        is_cluster = isinstance(group.standby, ValkeyClusterNode)
-        client = connect(group.standby)
-        run_commands(client, "CLUSTER FAILOVER TAKEOVER" if is_cluster else "REPLICAOF NO ONE")
+        run_commands(connect(group.standby), group.promotion_commands)
         replica.source = build_source(group.standby.url)
         replica.reopen()
         replica.catch_up()

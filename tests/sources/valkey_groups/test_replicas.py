@@ -165,30 +165,36 @@ def test_replica_that_is_behind_the_stored_position_after_a_failover_is_not_scan
 
 
 def test_replica_that_is_behind_the_stored_position_after_two_failovers_is_not_scanned(servers, tmp_path):
+    def fetch_replication_id(server):
+        return connect(server).info("replication")["master_replid"]
+
     primary, standby, proxy = servers
     with ExitStack() as stack:
-        second, third = (stack.enter_context(build_server(tmp_path / name)) for name in "cd")
+        second, third, late = (stack.enter_context(build_server(tmp_path / name)) for name in "cde")
         replica = stack.enter_context(start_replica(primary.url))
-        for server in (second, third):
-            follow_primary(server, primary)
-        wait_for_offset(standby, fetch_offset(primary))
+        run_commands(connect(standby), "CONFIG SET repl-diskless-sync-delay 0")
+        for server, parent in ((second, primary), (third, primary), (late, standby)):
+            follow_primary(server, parent)
+        wait_for_offset(late, fetch_offset(primary))
         proxy.cut("reset")
         run_commands(connect(primary), "HSET tier:2 points 2")
         replica.catch_up()
-        run_commands(connect(standby), "CLIENT PAUSE 600000 WRITE")  # It applies none of its stream.
         for server in (second, third):
             wait_for_offset(server, replica.checkpoint.position.offset)
         primary.kill()
         run_commands(connect(second), "REPLICAOF NO ONE")
+        run_commands(connect(standby), "CLIENT PAUSE 600000 WRITE")  # It passes on only the replication ID.
         for server in (standby, third):
             follow_primary(server, second)
+        wait_until(lambda: fetch_replication_id(late) == fetch_replication_id(second))
         run_commands(connect(third), "REPLICAOF NO ONE")
-        follow_primary(standby, third)
-        replica.source = build_source(standby.url)
+        run_commands(connect(late), "CLIENT PAUSE 600000 WRITE")
+        follow_primary(late, third)
+        replica.source = build_source(late.url)
         with pytest.raises(TransientError, match="has not reached the captured offset"):
             replica.reopen()
-        run_commands(connect(standby), "CLIENT UNPAUSE")
-        wait_for_offset(standby, replica.checkpoint.position.offset)
+        run_commands(connect(late), "CLIENT UNPAUSE")
+        wait_for_offset(late, replica.checkpoint.position.offset)
         replica.reopen()
         replica.catch_up()
         assert (2,) in replica.rows["tiers"]

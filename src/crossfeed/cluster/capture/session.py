@@ -25,6 +25,7 @@ from crossfeed.cluster.capture.backfill import (
 )
 from crossfeed.cluster.capture.counters import CaptureTotals, MeteredObjectStore
 from crossfeed.cluster.capture.identity import compute_url_digests
+from crossfeed.cluster.capture.repair_counter import RepairCounter
 from crossfeed.cluster.capture.retention import (
     BackfillRequest,
     abandon_log,
@@ -120,6 +121,7 @@ class CaptureSession:
         self._shard_id = ShardId(source.context.source_name, source.context.shard)
         self._store = MeteredObjectStore(store, totals.meter)
         self._record = record
+        self._repair_counter = RepairCounter(self._shard_id, get_time)
         self._has_checkpoint = False
         self._pending_gaps: dict[str, str] = {}
         self._is_closed = threading.Event()
@@ -186,6 +188,7 @@ class CaptureSession:
             segment_name = record.log.get_name(self._next_sequence)
             self._next_sequence += 1
         self._pending_gaps |= batch.table_gaps
+        record = self._repair_counter.count_batch(batch, record)
         if batch.checkpoint:
             record = register_table_events(record, batch.checkpoint, self._pending_gaps, batch.table_errors)
             self._pending_gaps = {}
@@ -295,7 +298,8 @@ class CaptureSession:
                 backfills = [
                     replace(item, exact_from=offset) if item in ending else item for item in backfills
                 ]
-        return replace(record, backfills=tuple(backfills))
+        advanced = replace(record, backfills=tuple(backfills))
+        return self._repair_counter.count_comparisons(record, advanced, views)
 
     def _start_thread(self, function: Callable[[], None]) -> None:
         def run_and_keep_error() -> None:

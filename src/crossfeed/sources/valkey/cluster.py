@@ -236,6 +236,8 @@ class Cluster(ServerGroup):
                     copy.start_scan()
         self._generation += not is_continued
         if not is_continued:
+            if not self.resync_cause and any(node.token.replication_id for node in self._nodes):
+                self.resync_cause = f"{self._context.label}: the cluster's primaries have changed"
             self.require_head()  # A key's delete may be lost with its stream, so test 1 would not find it.
         self._head_number = self._offset >> _HEAD_NUMBER_SHIFT
         self._heads: deque[tuple[int, list[int]]] = deque(maxlen=_MAX_PENDING_HEAD_COUNT)

@@ -34,6 +34,7 @@ class ServerGroup(ABC):
     Attributes:
         copies: Each server's copy of each table, by the name of its stored state.
         gates: One for each primary whose replicas are awaited, once the streams are open.
+        resync_cause: Why the streams do not continue the stored position, if they do not.
     """
 
     copies: dict[str, TableCopy]
@@ -48,6 +49,7 @@ class ServerGroup(ABC):
         history: ReplicaHistory,
     ) -> None:
         self.gates: list[ReplicaGate] = []
+        self.resync_cause = ""
         self._history = history
         self._listing_executor = ThreadPoolExecutor(4, "replica-listing")
         resources.callback(self._listing_executor.shutdown, wait=False, cancel_futures=True)
@@ -133,7 +135,15 @@ class ServerGroup(ABC):
                 if inherited_offset == math.inf and info["master_replid"] != replication_id
                 else None,
             )
-        return open_stream(connect, client, replication_id, offset, selected_database)
+        start = open_stream(connect, client, replication_id, offset, selected_database)
+        if replication_id and not start.is_continued:
+            reason = (
+                "its backlog does not reach back there"
+                if info["master_replid"] == replication_id
+                else "it has another replication ID, as after a failover, a crash or a replacement"
+            )
+            self.resync_cause = f"{client.connection.label} does not continue from offset {offset}: {reason}"
+        return start
 
 
 class SingleServer(ServerGroup):

@@ -187,7 +187,9 @@ class ValkeySession(SourceSession):
             self._committed_offset = checkpoint.position.log_offset
         self._new_names.clear()
         self._redefined_names.clear()
-        last_batch = LogBatch(batches[-1], checkpoint, self._state_log.build_update(differences))
+        resync_cause, self._servers.resync_cause = self._servers.resync_cause, ""
+        state_update = self._state_log.build_update(differences)
+        last_batch = LogBatch(batches[-1], checkpoint, state_update, resync_cause=resync_cause)
         self._queue.add_checkpoint([*(LogBatch(changes, None) for changes in batches[:-1]), last_batch])
 
 
