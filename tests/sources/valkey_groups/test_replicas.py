@@ -11,10 +11,11 @@ from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.sources.valkey.replication_info import WriteQuorum
 from crossfeed.sources.valkey.topology import connect_to_primaries
 from crossfeed.testbed.proxy import Proxy
+from tests.background import run_repeatedly
 from tests.rebuild.support import ObservedPipeline
 from tests.rebuild.test_database_identity import write_config
 from tests.sources.valkey.support import (
-    build_replica,
+    assert_converges,
     build_server,
     build_source,
     connect,
@@ -65,6 +66,42 @@ def test_capture_does_not_stand_in_for_a_lost_replica(servers):
         wait_until(lambda: client.info("replication")["min_slaves_good_slaves"] == 0)
         with pytest.raises(valkey.ResponseError, match="NOREPLICAS"):
             client.hset("tier:3", "points", 3)
+
+
+def test_paused_capture_does_not_stand_in_for_a_lost_replica(servers):
+    """Without a call to the session, capture cannot notice the loss and disconnect."""
+
+    def list_consumer_states():
+        info = client.info("replication")
+        return [item["state"] for item in info.values() if isinstance(item, dict) and item["port"] == 0]
+
+    primary, standby, _ = servers
+    client = connect(primary)
+    run_commands(client, "CONFIG SET min-replicas-to-write 1 min-replicas-max-lag 3600")
+    with start_replica(primary.url) as replica:
+        replica.read_until(lambda: list_consumer_states() == ["bg_transfer"], timeout=20)
+        run_commands(client, "HINCRBY tier:1 points 1")
+        replica.catch_up()
+        assert replica.rows["tiers"][1,]["points"] == 2 and replica.checkpoint.position.generation == 1
+        standby.kill()
+        wait_until(lambda: client.info("replication")["min_slaves_good_slaves"] == 0)
+        assert list_consumer_states() == ["bg_transfer"]
+        with pytest.raises(valkey.ResponseError, match="NOREPLICAS"):
+            client.hset("tier:3", "points", 3)
+
+
+def test_exemption_from_the_write_quorum_repeats_and_omits_no_command(servers):
+    primary, _, _ = servers
+    client = connect(primary)
+    with start_replica(primary.url) as replica:
+        with run_repeatedly(lambda: client.hincrby("tier:1", "points", 1), 0):
+            run_commands(client, "CONFIG SET min-replicas-to-write 1")
+            for _ in range(3):
+                wait_until(lambda: replica.catch_up() or "bg_transfer" in str(client.info("replication")))
+                replica.catch_up()
+                replica.reopen()
+        assert_converges(replica, client)
+        assert replica.checkpoint.position.generation == 1
 
 
 def test_declared_write_quorum_needs_no_permission_for_config(servers):

@@ -182,6 +182,7 @@ class Client:
     def _check_server(self) -> str | None:
         """Return the server's mode."""
         label, info = self.connection.label, self.fetch_info("server")
+        self.is_valkey = "valkey_version" in info
         mode, version = info.get("server_mode") or info.get("redis_mode"), info.get("redis_version", "0")
         if mode == "sentinel":
             raise ConfigError(f"{label} is a Sentinel.", "Add ?sentinel_service=NAME to the URL.")

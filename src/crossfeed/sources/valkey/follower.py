@@ -27,7 +27,7 @@ from dataclasses import dataclass
 from crossfeed.model.errors import TransientError
 from crossfeed.sources.valkey.client import Client, KeyRead
 from crossfeed.sources.valkey.interpreter import Interpreter
-from crossfeed.sources.valkey.replication_info import WriteQuorum
+from crossfeed.sources.valkey.replication_info import WriteQuorum, has_write_quorum
 from crossfeed.sources.valkey.stream import StreamStart, restart_probe
 from crossfeed.sources.valkey.table_copy import Scan, TableCopy, Value
 
@@ -81,9 +81,9 @@ class Follower:
         self.info_time = time.monotonic()
         self._is_replica = info["role"] != "master"
         self._promotion_offset = int(info["second_repl_offset"])
-        if not self._quorum.is_met(info):
+        if has_write_quorum(info):
             self.check_server(info)
-            self.stream.receive(0)  # Disconnects.
+            self.stream.receive(0)  # Requests the exemption, and disconnects if the replicas do not suffice.
 
     def advance(self, duration: float) -> bool:
         """Work for about `duration` seconds. Return whether the copies are exact."""
@@ -144,7 +144,9 @@ class Follower:
             raise TransientError(f"{label} is a replica that has lost the connection to its primary.")
         self._quorum.check_replicas(info)
         self.info, self.info_time = info, time.monotonic()
-        self.stream.record_head(int(info["master_repl_offset"]), not self._quorum.is_met(info))
+        self.stream.record_head(
+            int(info["master_repl_offset"]), not self._quorum.is_met(info), has_write_quorum(info)
+        )
 
     def _resolve_database(self) -> None:
         if self._probe is None:

@@ -40,12 +40,18 @@ def _has_previous_log(info: Mapping[str, str]) -> bool:
     return bool(info["master_replid2"].strip("0"))
 
 
+def has_write_quorum(info: Mapping[str, str]) -> bool:
+    """Return whether the server is a primary with a positive `min-replicas-to-write`."""
+    return info["role"] == "master" and "min_slaves_good_slaves" in info
+
+
 class WriteQuorum:
     """Keeps capture from standing in for a replica under `min-replicas-to-write`.
 
-    The server counts every consumer of its stream. So capture consumes it only while the real replicas
-    suffice. The primary refuses writes at other times, so there is nothing to capture then but expiry.
-    The other primaries of a cluster still accept writes, so there only the node's own stream is suspended.
+    The server counts every consumer of its stream, until `rdb_channel` has made that exempt. So capture
+    consumes it only while the real replicas suffice. The primary refuses writes at other times, so there is
+    nothing to capture then but expiry. The other primaries of a cluster still accept writes, so there only
+    the node's own stream is suspended.
     """
 
     def __init__(self, client: Client) -> None:
@@ -56,7 +62,7 @@ class WriteQuorum:
 
     def is_met(self, info: Mapping[str, str]) -> bool:
         """Return whether the server with this `info` has as many real replicas as it needs."""
-        if info["role"] != "master" or "min_slaves_good_slaves" not in info:
+        if not has_write_quorum(info):
             return True
         if time.monotonic() >= self._expires_at:
             self._refresh_settings()

@@ -136,6 +136,7 @@ class ServerGroup(ABC):
                 else None,
             )
         start = open_stream(connect, client, replication_id, offset, selected_database)
+        self._resources.callback(start.stream.rdb_channel.close)
         if replication_id and not start.is_continued:
             reason = (
                 "its backlog does not reach back there"

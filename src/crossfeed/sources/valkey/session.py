@@ -11,6 +11,7 @@ import contextlib
 import itertools
 import math
 import threading
+import time
 import zlib
 from collections import deque
 from collections.abc import Iterator, Sequence
@@ -48,6 +49,7 @@ from crossfeed.sources.valkey.urls import parse_url
 
 _MAX_BATCH_BYTES = 64 << 20
 _ROW_OVERHEAD_BYTES = 256
+_MAX_HEAD_AGE_SECONDS = 1.0
 
 
 class ValkeySession(SourceSession):
@@ -61,6 +63,7 @@ class ValkeySession(SourceSession):
         self._layouts = {t.name: TableLayout(context, t.name, t.columns) for t in request.tables}
         self._batches: deque[LogBatch] = deque()
         self._has_skipped_to_head = False
+        self._head_fetched_at = time.monotonic()
         # Guards `_committed_offset`, `_chunks` and the tables' committed values.
         self._lock = threading.Lock()
         self._committed_offset: LogOffset = (0, 0)
@@ -110,6 +113,10 @@ class ValkeySession(SourceSession):
                 self._has_skipped_to_head = True
                 self._servers.require_head()
         if not self._batches:
+            is_head_old = time.monotonic() - self._head_fetched_at > _MAX_HEAD_AGE_SECONDS
+            # An awaited replica may have been promoted. The caller probes only after a first checkpoint.
+            if is_head_old and self._queue.describe_awaited_replicas():
+                self.fetch_head()
             self._batches += self._queue.release_batches()
         self._waits.set_wait(
             "awaited replicas", None if self._batches else self._queue.describe_awaited_replicas()
@@ -119,6 +126,7 @@ class ValkeySession(SourceSession):
         return self._batches.popleft() if self._batches else LogBatch({}, None)
 
     def fetch_head(self) -> LogOffset:
+        self._head_fetched_at = time.monotonic()
         return self._servers.fetch_head()
 
     def describe_unknown_lag(self) -> str:

@@ -16,6 +16,7 @@ from crossfeed.model.errors import TransientError
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.connection import Connection, encode_command
 from crossfeed.sources.valkey.database_probe import DatabaseProbe
+from crossfeed.sources.valkey.rdb_channel import RdbChannel
 
 Command = list[bytes]
 
@@ -39,6 +40,7 @@ class ReplicationStream:
             the reply that announces a full resynchronization.
         offset: The end of the last command that was consumed.
         received_offset: The end of the last command that has arrived.
+        rdb_channel: Makes the stream exempt from `min-replicas-to-write`. The stream's owner closes it.
     """
 
     def __init__(self, connection: Connection, client: Client, replication_id: str, offset: int) -> None:
@@ -56,16 +58,23 @@ class ReplicationStream:
         self._head_offset = offset
         self._head_lock = threading.Lock()
         self._reconnect_time: float | None = None  # None while connected.
+        self.rdb_channel = RdbChannel(client)
+        self._needs_exemption = self._is_exempt = False
+        started_at = time.monotonic()
         self._request_commands(replication_id)
+        # An exempt stream cannot tell a delayed link from a dead one.
+        self._allows_exemption = client.is_valkey and time.monotonic() - started_at < _PROBE_SECONDS
 
-    def record_head(self, offset: int, is_suspended: bool) -> None:
+    def record_head(self, offset: int, is_suspended: bool, needs_exemption: bool) -> None:
         """Note an offset that the server has reached. Thread-safe.
 
         A suspended stream is connected only while it receives the commands up to such an offset.
+        That ends once it is exempt from `min-replicas-to-write`.
         """
         with self._head_lock:
             self._head_offset = max(self._head_offset, offset)
-            self._is_suspended = is_suspended
+            self._is_suspended = is_suspended and not self._is_exempt
+            self._needs_exemption = needs_exemption
 
     def _request_commands(self, replication_id: str) -> None:
         connection = self._connection
@@ -88,6 +97,8 @@ class ReplicationStream:
     def receive(self, timeout: float) -> bool:
         """Wait up to `timeout` seconds for more of the stream. Return whether any has arrived."""
         start_offset, head_offset = self.received_offset, self._head_offset
+        if self._needs_exemption and self._allows_exemption and not self._is_exempt:
+            self._try_exempt()
         if self._reconnect_time is not None:
             is_needed = not self._is_suspended or start_offset < head_offset
             if not is_needed or time.monotonic() < self._reconnect_time:
@@ -118,15 +129,29 @@ class ReplicationStream:
         start, end = (bisect.bisect_right(self._end_offsets, offset) for offset in (start_offset, end_offset))
         return list(zip(self._commands[start:end], self._end_offsets[start:end], strict=True))
 
-    def _reconnect(self) -> None:
+    def _try_exempt(self) -> None:
+        transfer = self.rdb_channel.poll_transfer()
+        if transfer and (self.received_offset >= transfer.offset or self._reconnect_time is not None):
+            self._connection.close()
+            self._reconnect(transfer.client_id)
+            self.rdb_channel.close()
+
+    def _reconnect(self, rdb_client_id: int | None = None) -> None:
         replication_id, self._reconnect_time = self.replication_id, None
         self._connection.open()
+        if rdb_client_id is not None:  # The server forgets a transfer after a minute.
+            (reply,) = self._connection.execute_pipeline([("REPLCONF", "set-rdb-client-id", rdb_client_id)])
+            with self._head_lock:
+                self._is_exempt = reply == b"OK"
+                self._is_suspended &= not self._is_exempt
         self._request_commands(replication_id)
         if self.resync_reply is not None or self.replication_id != replication_id:
-            raise TransientError(f"{self._connection.label} does not continue its suspended stream.")
+            raise TransientError(
+                f"{self._connection.label} does not continue its stream after a reconnection."
+            )
 
     def _poll(self, timeout: float) -> bytes:
-        if time.monotonic() >= self._keepalive_time:
+        if not self._is_exempt and time.monotonic() >= self._keepalive_time:
             # The server drops a replica that sends no ACK. Offset 0 never satisfies another client's WAIT.
             self._connection.send([("REPLCONF", "ACK", 0)])
             self._keepalive_time = time.monotonic() + _KEEPALIVE_SECONDS
@@ -145,6 +170,8 @@ class ReplicationStream:
         info = self._client.fetch_info("replication")
         states = _LIVE_CONSUMER_PATTERN.findall("\n".join(info.values()))
         is_alive = "online" in states if self._has_reply else bool(states)
+        if self._is_exempt:  # It sends no keepalives.
+            is_alive = self._has_reply and int(info["master_repl_offset"]) <= self.received_offset
         self._failed_probe_count = 0 if is_alive else self._failed_probe_count + 1
         if self._failed_probe_count >= _MAX_FAILED_PROBE_COUNT:
             raise TransientError(f"{self._connection.label}: the replication connection is unresponsive.")
