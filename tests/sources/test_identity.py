@@ -25,15 +25,3 @@ def test_only_different_databases_are_shards(store_type, tmp_path):
         alias = f"file://{url}/" if store_type == "delta" else url.replace("127.0.0.1", "localhost")
         with pytest.raises(ConfigError, match=r"shards 0 and 2 .* same data"):
             describe_shards(first.source, [url, second.source.context.url, alias])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a restored backup")
-@pytest.mark.parametrize("store_type", ["valkey", "delta"])
-def test_another_database_has_another_identifier(store_type, tmp_path):
-    """Capture refuses a URL that has come to lead to another `database_id`."""
-    with (
-        start_store(store_type, tmp_path / "first") as first,
-        start_store(store_type, tmp_path / "second") as second,
-    ):
-        identities = [store.source.fetch_identity([store.table.name]) for store in (first, second)]
-        assert identities[0].database_id != identities[1].database_id

@@ -386,9 +386,3 @@ def test_former_primary_that_is_listed_first_is_not_followed(primary, tmp_path, 
             replica.source = primary.source
             with pytest.raises(LogGapError, match="has diverged"):
                 replica.reopen()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a physical copy looks like a failover")
-def test_physical_copy_has_another_database_id(primary, standby):
-    standby.execute("SELECT pg_promote()")
-    assert standby.source.fetch_identity([]).database_id != primary.source.fetch_identity([]).database_id

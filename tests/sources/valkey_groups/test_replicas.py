@@ -237,6 +237,30 @@ def test_replica_that_is_behind_the_stored_position_after_two_failovers_is_not_s
         assert (2,) in replica.rows["tiers"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="it looks like an emptied primary's replica"
+)
+def test_new_replica_of_a_late_one_is_not_scanned_without_permission_for_info(servers, tmp_path):
+    primary, standby, proxy = servers
+    with ExitStack() as stack:
+        successor, child = (stack.enter_context(build_server(tmp_path / name)) for name in "cd")
+        replica = stack.enter_context(start_replica(primary.url))
+        follow_primary(successor, primary)
+        wait_for_offset(standby, fetch_offset(successor))
+        proxy.cut("reset")
+        run_commands(connect(primary), "HSET tier:2 points 2")
+        replica.catch_up()
+        wait_for_offset(successor, replica.checkpoint.position.offset)
+        run_commands(connect(successor), "REPLICAOF NO ONE")
+        run_commands(connect(standby), "CONFIG SET repl-diskless-sync-delay 0; CLIENT PAUSE 600000 WRITE")
+        follow_primary(standby, successor)
+        follow_primary(child, standby)
+        run_commands(connect(standby), "ACL SETUSER default -info")
+        replica.source = build_source(child.url)
+        with pytest.raises(TransientError, match="has not reached the captured offset"):
+            replica.reopen()
+
+
 def test_replica_of_an_emptied_primary_is_scanned_without_permission_for_info(servers, tmp_path):
     primary, standby, _ = servers
     run_commands(connect(primary), f"HSET tier:2 tier {'a' * 10000}")
