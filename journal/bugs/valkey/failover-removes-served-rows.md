@@ -21,7 +21,7 @@ seen a row that no longer exists. The write itself cannot be saved. It can be le
 
 The primary's `INFO replication` gives the offsets, but omits the replica that matters most: the disconnected one. So `SENTINEL REPLICAS` or
 `CLUSTER NODES` is read every 5 s, in another thread. A cluster can announce other addresses than the primary sees, so listed replicas count as
-missing only if they outnumber the connected ones. Without Sentinel or a cluster the wait is off, since nothing is known to promote a replica.
+missing only if they outnumber the connected ones, or were connected under the listed address. The count alone let a replica outside the cluster hide a missing member. Without Sentinel or a cluster the wait is off, since nothing is known to promote a replica.
 
 ## What went wrong on the way
 

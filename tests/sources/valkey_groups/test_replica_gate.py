@@ -169,3 +169,16 @@ def test_replaced_primary_is_not_awaited_after_a_failover(group):
     with start_replica(group.url, settings={"replica_timeout_seconds": 600}) as replica:
         assert (1,) in replica.rows["tiers"]
         read_until_wait(replica, f"127.0.0.1:{group.primary.port} to catch up")
+
+
+@pytest.mark.parametrize("group", ["cluster"], indirect=True)
+def test_replica_outside_the_cluster_does_not_stand_in_for_a_disconnected_member(group, tmp_path):
+    with build_server(tmp_path / "external") as external:
+        run_commands(connect(external), f"REPLICAOF 127.0.0.1 {group.primary.port}")
+        wait_until(lambda: connect(external).exists("tier:1"))
+        with start_replica(group.url) as replica:
+            disconnect_standby(group)
+            assert_write_is_held(group, replica, 2)
+            for _ in range(40):  # The external replica acknowledges once a second.
+                replica.read_batch()
+            assert (2,) not in replica.rows["tiers"]

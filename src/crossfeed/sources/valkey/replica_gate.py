@@ -117,8 +117,11 @@ class ReplicaGate:
         if self._listing is None:
             return dict.fromkeys(self._seen_replicas, _DISCONNECTED_OFFSET) | offsets
         # The primary may know a replica under another address than the one that a cluster announces.
-        if len(offsets) < len(self._listing):
-            offsets = dict.fromkeys(self._listing, _DISCONNECTED_OFFSET) | offsets
+        has_too_few = len(offsets) < len(self._listing)
+        expected_replicas = [
+            address for address in self._listing if has_too_few or address in self._seen_replicas
+        ]
+        offsets = dict.fromkeys(expected_replicas, _DISCONNECTED_OFFSET) | offsets
         return {
             address: item for address, item in offsets.items() if self._listing.get(address) != "excluded"
         }
