@@ -10,6 +10,7 @@ from crossfeed.sources.postgres import commit_gate, primary_monitor
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
+from tests.cli.support import run_command, write_config
 from tests.rebuild.support import Shop
 from tests.sources.postgres.database import Database, create_postgres_source, create_standby
 from tests.waiting import wait_until
@@ -162,3 +163,31 @@ def test_dead_standby_stops_neither_a_view_nor_wait_for(pair, tmp_path):
         assert pipeline.query("SELECT max(id) FROM ids") == [(101,)]
         pair.standby_server.start()
         shop.wait_until_exact()
+
+
+def test_idle_time_does_not_count_toward_the_standby_timeout(pair):
+    with pair.replicate() as replica:
+        replica.catch_up()
+        replica.session._gate._heads.appendleft((-math.inf, replica.checkpoint.position.offset))
+        pair.replication_proxy.cut("reset")
+        pair.primary.execute("INSERT INTO orders VALUES (101)")
+        read_for(replica, 2)
+        assert (101,) not in replica.rows["orders"]
+
+
+def test_check_warns_of_standbys_outside_synchronized_standby_slots(pair, tmp_path):
+    def check_pipeline():
+        result = run_command("check", write_config(tmp_path, {"erp": pair.url}, {"ids": "FROM erp.orders"}))
+        assert result.returncode == 0, result.stdout
+        return result.stdout
+
+    assert "synchronized_standby_slots omits standbys (slot standby)" in check_pipeline()
+    pair.primary.require_version(17)
+    source = create_postgres_source(pair.url)
+    pair.primary.execute("ALTER SYSTEM SET synchronized_standby_slots = 'standby'")
+    pair.primary.execute("SELECT pg_reload_conf()")
+    wait_until(lambda: "standby" not in "".join(source.list_warnings()))
+    pair.standby_server.stop()
+    pair.standby_server.settings["primary_slot_name"] = ""
+    pair.standby_server.start()
+    wait_until(lambda: "omits standbys (walreceiver)" in "".join(source.list_warnings()))

@@ -28,9 +28,10 @@ class CommitGate:
         self.blocked_lsn = 0
         self._pool = pool
         self._monitor = monitor
-        self._heads: deque[tuple[float, int]] = deque(maxlen=1000)
+        self._heads: deque[tuple[float, int]] = deque(maxlen=100)  # About 50 seconds of probes.
         self._flush_lsns: dict[UrlHost, int] = {}
         self._started_at: float | None = None
+        self._passed_lsn = 0
 
     def add_head(self, lsn: int) -> None:
         """Record that the primary has `lsn` now. Any thread may call this."""
@@ -55,9 +56,7 @@ class CommitGate:
             if len(invisible_xids):
                 with self._pool.acquire_reserved() as connection:
                     snapshot = fetch_snapshot(connection)
-        self._started_at = None
-        while self._heads and self._heads[0][1] <= (part.lsn or 0):
-            self._heads.popleft()
+        self._started_at, self._passed_lsn = None, part.lsn or self._passed_lsn
         return True
 
     def report_skipped_standbys(self) -> None:
@@ -77,7 +76,7 @@ class CommitGate:
         if not late_hosts:
             return None
         # A timeout for each part would let a slow standby delay the log without a bound.
-        logged_at = min(started_at, self._heads[0][0]) if self._heads else started_at
+        logged_at = min([started_at, *(at for at, head in self._heads.copy() if head > self._passed_lsn)])
         deadline = max(logged_at + STANDBY_TIMEOUT_SECONDS, started_at + _MIN_STANDBY_WAIT_SECONDS)
         if time.monotonic() < deadline:
             return f"standby {', '.join(host.name for host in late_hosts)} to flush the log"

@@ -25,6 +25,7 @@ from crossfeed.sources.postgres.replication import check_replication_connection
 from crossfeed.sources.postgres.results import compile_result_kernel
 from crossfeed.sources.postgres.session import PostgresSession
 from crossfeed.sources.postgres.slot import drop_slot, is_slot_active
+from crossfeed.sources.postgres.synchronous_standby import list_standby_warnings
 from crossfeed.sources.postgres.tables import describe_table
 from crossfeed.sources.postgres.transactions import fetch_head_lsn
 
@@ -68,7 +69,7 @@ class PostgresSource(Source[PostgresConfig]):
 
     def list_warnings(self) -> list[str]:
         with self._connect() as connection:
-            return list_warnings(connection)
+            return list_warnings(connection) + list_standby_warnings(connection)
 
     def check_new_log(self, tables: Sequence[TableSchema]) -> None:
         with self._connect() as connection:
