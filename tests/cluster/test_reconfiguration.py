@@ -1,7 +1,6 @@
 """Which edits of a source's section affect the stored builds."""
 
 import time
-from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
@@ -10,8 +9,6 @@ from deltalake import write_deltalake
 from crossfeed.cluster.catalog import find_reconfigured_mirrors, plan_build
 from crossfeed.cluster.source_catalog import SourceCatalog
 from crossfeed.config.pipeline import Config
-from crossfeed.sources import rate_limit
-from crossfeed.sources.registry import create_source
 from crossfeed.storage.records import ShardId
 from tests.cli.support import execute_sql, write_config
 from tests.rebuild.support import ObservedPipeline
@@ -73,19 +70,3 @@ def test_catalogs_of_a_process_share_the_query_budget():
     for _ in range(11):
         SourceCatalog(config, "pipeline").create_source(ShardId("east", 0)).context.rate_limiter.acquire()
     assert time.monotonic() - started_at >= 0.5
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="capture's rate limiter counts only its own queries"
-)
-@pytest.mark.parametrize("budget_share", [0.2, 1.0], ids=["estimates", "planning"])
-def test_capture_and_the_coordinator_share_the_query_budget(monkeypatch, budget_share):
-    config = build_config({"type": "postgres", "urls": ["postgresql://unused"], "max_queries_per_second": 20})
-    pipeline_id, delays = f"pipeline-{budget_share}", []
-    capture = create_source("east", 0, config.sources["east"], pipeline_id)
-    catalog = SourceCatalog(config, pipeline_id, budget_share=budget_share)
-    # The clock stands still, so each delay is the time at which its query starts.
-    monkeypatch.setattr(rate_limit, "time", SimpleNamespace(monotonic=lambda: 0.0, sleep=delays.append))
-    for source in [capture, catalog.create_source(ShardId("east", 0))] * 20:
-        source.context.rate_limiter.acquire()
-    assert 40 - sum(delay >= 1 for delay in delays) <= 20

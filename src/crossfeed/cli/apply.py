@@ -10,6 +10,7 @@ from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, LEASE_DURATION
 from crossfeed.config.definitions import describe_changes, extract_definitions
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
+from crossfeed.sources.rate_limit import share_query_budgets
 from crossfeed.storage.definition_records import DefinitionRequest, read_request_state, store_request
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.pipeline_storage import open_existing_storage
@@ -27,6 +28,7 @@ def apply_config(config: Config, is_dry_run: bool, timeout_seconds: float) -> No
             "this pipeline has never run",
             "Start it with `crossfeed run` or `crossfeed node`. The first start applies its file.",
         )
+    share_query_budgets(storage)
     request = DefinitionRequest(extract_definitions(config), _ORIGIN)
     applied = read_catalog(storage.metadata).applied
     changes = describe_changes(applied.definitions if applied else None, request.definitions)

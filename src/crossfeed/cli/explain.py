@@ -18,6 +18,7 @@ from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.model.names import match_name
 from crossfeed.planner.explain import format_plan
+from crossfeed.sources.rate_limit import share_query_budgets
 from crossfeed.storage.pipeline_storage import PipelineStorage, create_pipeline_id, open_existing_storage
 from crossfeed.storage.records import Catalog, ViewDefinition, ViewSnapshot, read_view_snapshot
 
@@ -56,6 +57,8 @@ def select_view_names(config: Config, view_name: str | None) -> list[str]:
 def format_view_plans(config: Config, view_name: str | None) -> str:
     names = select_view_names(config, view_name)
     storage = open_existing_storage(config)
+    if storage:
+        share_query_budgets(storage)
     stored = read_view_snapshot(storage.metadata) if storage else ViewSnapshot(Catalog(), {})
     catalog, status = stored.catalog, fetch_status(storage) if storage else None
     sources = SourceCatalog(config, storage.pipeline_id if storage else create_pipeline_id())

@@ -87,6 +87,7 @@ def _prepare_storage(watcher: "ConfigWatcher", address: Address, shutdown: ExitS
         from crossfeed.migration.runner import open_readable_storage
         from crossfeed.monitoring.server import bind_server
         from crossfeed.serving.wire.server import check_listen_address
+        from crossfeed.sources.rate_limit import share_query_budgets
         from crossfeed.storage.file_lock import acquire_file_lock
         from crossfeed.storage.marker import StorageMismatchError, check_marker
 
@@ -99,6 +100,7 @@ def _prepare_storage(watcher: "ConfigWatcher", address: Address, shutdown: ExitS
         raise describe_bind_error(address, error) from None
     bind_server(config.monitoring).server_close()
     storage = open_readable_storage(config)
+    share_query_budgets(storage)
     try:
         check_marker(storage)
     except StorageMismatchError as error:
@@ -144,6 +146,7 @@ def run_node(
         from crossfeed.cluster.reload import ConfigWatcher
         from crossfeed.columnar.arena import set_arena_directory
         from crossfeed.migration import runner as migration
+        from crossfeed.sources.rate_limit import share_query_budgets
         from crossfeed.storage.pipeline_guard import PipelineGuard
 
     watcher = ConfigWatcher(config_path)
@@ -171,6 +174,7 @@ def run_node(
 
     async def start_node() -> None:
         storage = await retry_transient_errors(lambda: asyncio.to_thread(open_storage))
+        share_query_budgets(storage)
         clock = await retry_transient_errors(
             lambda: asyncio.to_thread(CoordinatorClock.from_record, storage.metadata, role is Role.CAPTURE)
         )

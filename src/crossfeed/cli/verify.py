@@ -37,6 +37,7 @@ def verify_views(
     from crossfeed.cluster.verification.verifier import find_published_definition, verify_view
     from crossfeed.config.loader import load_config
     from crossfeed.monitoring.report import STATUS_KEY, decode_status
+    from crossfeed.sources.rate_limit import share_query_budgets
     from crossfeed.storage.pipeline_storage import open_existing_storage
     from crossfeed.storage.records import ViewDefinition, read_view_snapshot
 
@@ -49,6 +50,7 @@ def verify_views(
         raise ConfigError(
             "the pipeline has never run", "Start it with `crossfeed run`, or correct storage.url."
         )
+    share_query_budgets(storage)
 
     compared_builds: dict[str, int | None] = {}
 

@@ -53,8 +53,15 @@ def measure_delay(storage: PipelineStorage, directory: Path | None = None) -> fl
 
 
 def measure_source_delay(source: Source) -> float:
-    """Return the delay of connecting to `source`, and of one query."""
-    return _time_operation(lambda: source.fetch_identity([]))
+    """Return the delay of connecting to `source`, and of one query, without waits for the query budget."""
+    wait_seconds = 0.0
+
+    def send_query() -> None:
+        nonlocal wait_seconds
+        source.fetch_identity([])
+        wait_seconds = source.context.rate_limiter.get_thread_wait_seconds()
+
+    return max(_time_operation(send_query) - wait_seconds, 0.0)
 
 
 def _time_operation(operation: Callable[[], object]) -> float:

@@ -18,7 +18,6 @@ from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.model.types import covers_source_type
 from crossfeed.sources.base import Source
 from crossfeed.sources.identity import check_shard_identities
-from crossfeed.sources.rate_limit import RateLimiter
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.records import (
     ShardId,
@@ -27,7 +26,6 @@ from crossfeed.storage.records import (
 
 ResultT = TypeVar("ResultT")
 _THREAD_COUNT = 32
-_RATE_LIMITERS: dict[tuple[str, ShardId, float | None], RateLimiter] = {}
 
 
 def merge_columns(tables: Iterable[TableSchema]) -> list[TableSchema]:
@@ -64,8 +62,8 @@ def merge_tables(definitions: Iterable[ViewDefinition]) -> dict[ShardId, list[Ta
 class SourceCatalog:
     """Read-only access to the schemas and settings of the configured sources.
 
-    `min_row_counts`, by table label, correct the sources' statistics, which can be out of date. All
-    catalogs of a process with the same `budget_share` of `max_queries_per_second` share that budget.
+    `min_row_counts`, by table label, correct the sources' statistics, which can be out of date. The
+    queries use at most `budget_share` of `max_queries_per_second`.
     """
 
     def __init__(
@@ -85,9 +83,7 @@ class SourceCatalog:
 
     def create_source(self, shard_id: ShardId) -> Source:
         config = self._config.sources[shard_id.source]
-        rate = config.max_queries_per_second and config.max_queries_per_second * self._budget_share
-        limiter = _RATE_LIMITERS.setdefault((self._pipeline_id, shard_id, rate), RateLimiter(rate))
-        return create_source(*shard_id, config, self._pipeline_id, rate_limiter=limiter)
+        return create_source(*shard_id, config, self._pipeline_id, budget_share=self._budget_share)
 
     def describe_table(self, typed_source_name: str, name_parts: Sequence[str]) -> TableDescription:
         """Describe the union of a table's shards, which must all have the same schema."""

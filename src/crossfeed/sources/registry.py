@@ -6,7 +6,7 @@ from crossfeed.config.definitions import check_url_is_known
 from crossfeed.config.sources import SourceConfig
 from crossfeed.sources.base import ShardContext, Source
 from crossfeed.sources.metering import EgressMeter
-from crossfeed.sources.rate_limit import RateLimiter
+from crossfeed.sources.rate_limit import get_rate_limiter
 
 # Imported on use, so that a process loads only the drivers that it needs.
 _CONNECTOR_CLASSES = {
@@ -24,16 +24,16 @@ def create_source(
     config: SourceConfig,
     pipeline_id: str,
     meter: EgressMeter | None = None,
-    rate_limiter: RateLimiter | None = None,
+    budget_share: float = 1.0,
 ) -> Source:
-    """Return the connector for `config.urls[shard]`."""
+    """Return the connector for `config.urls[shard]`. It uses at most `budget_share` of the query budget."""
     check_url_is_known(source_name, config, shard)
     context = ShardContext(
         source_name,
         shard,
         config,
         pipeline_id,
-        rate_limiter or RateLimiter(config.max_queries_per_second),
+        get_rate_limiter(pipeline_id, f"{source_name}/{shard}", config.max_queries_per_second, budget_share),
         meter or EgressMeter(),
     )
     return pkgutil.resolve_name(_CONNECTOR_CLASSES[config.type])(context)
