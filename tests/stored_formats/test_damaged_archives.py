@@ -17,8 +17,6 @@ def test_wrong_joins_heal_and_lost_rows_are_repaired(tmp_path):
         shop.views = VIEWS
         shop.write_config()
         with shop.pipeline:
-            shop.wait_until_exact("order_lines", "codes")
-            shop.pipeline.run_command("verify", "--repair")
             shop.wait_until_exact()
             shop.execute("UPDATE shipments SET status = 'lost'; INSERT INTO scans VALUES (103)")
             shop.wait_until_exact()

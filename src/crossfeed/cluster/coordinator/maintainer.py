@@ -38,6 +38,7 @@ from crossfeed.cluster.coordinator.view_store import ViewStore
 from crossfeed.cluster.damaged_builds import report_damaged_build
 from crossfeed.cluster.messages import ViewReport
 from crossfeed.cluster.node import RepeatedErrorLog, wait_for_event
+from crossfeed.cluster.upgrades import describe_outdated_plan
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import (
     CrossfeedError,
@@ -109,7 +110,7 @@ class ViewMaintainer:
     """Commits versions of `definition`, which the coordinator replaces when the build is frozen."""
 
     def __init__(self, definition: ViewDefinition, store: ViewStore, builds: Builds) -> None:
-        self.definition = definition
+        self.set_definition(definition)
         self.store = store
         self._builds = builds
         self._membership = builds.membership
@@ -123,6 +124,10 @@ class ViewMaintainer:
         self._commit_lock = asyncio.Lock()
         self._min_offsets: dict[ShardId, LogOffset] | None = None
         self._lost_objects = LostObjectDetector(builds.storage)
+
+    def set_definition(self, definition: ViewDefinition) -> None:
+        self.definition = definition
+        self._plan_error = describe_outdated_plan(definition)
 
     async def run(self) -> None:
         await self._wait_for_manifests()
@@ -145,11 +150,14 @@ class ViewMaintainer:
         return sum(size.row_count for size in self._latest.mirror_sizes.values())
 
     def publish_report(self) -> None:
-        successors = self._list_successors() if self.definition.is_frozen else []
+        successors = self._list_successors() if self.definition.is_frozen or self._plan_error else []
         blocking = [item._latest.errors.describe_blocking() for item in successors]
         blocking += [item._create_scheduler().find_table_error() for item in successors]
         repair = transitions.describe_repair(self._latest)
-        causes = dict.fromkeys([self._state.error, self._builds.metadata_error, repair, *blocking])
+        plan_error = None if self._latest.version is None else self._plan_error
+        causes = dict.fromkeys(
+            [self._state.error, self._builds.metadata_error, repair, plan_error, *blocking]
+        )
         error = "\n".join(filter(None, causes)) or None
         is_backfilling = self._latest.version is None
         captures = filter(None, map(self._membership.captures.get, self._shard_ids))

@@ -36,6 +36,7 @@ from crossfeed.cluster.messages import (
 )
 from crossfeed.cluster.node import Node
 from crossfeed.cluster.reload import ConfigWatcher
+from crossfeed.cluster.upgrades import request_upgrade_repairs
 from crossfeed.cluster.view_relay import ViewRelay
 from crossfeed.model.addresses import Address
 from crossfeed.model.concurrency import map_in_threads
@@ -106,6 +107,9 @@ class _ActiveCoordinator:
             tasks.create_task(serving.run())
             tasks.create_task(self._clock.store_periodically(self._storage.metadata))
             await self._report_until_migrated()
+            await asyncio.to_thread(
+                request_upgrade_repairs, self._builds.get_config(), self._storage.metadata
+            )
             await self._update_maintainers(tasks)
             tasks.create_task(self._catalog_owner.run(self._builds, lambda: self._update_maintainers(tasks)))
             tasks.create_task(self._repeat_reports())
@@ -183,7 +187,7 @@ class _ActiveCoordinator:
         for build, maintainer in maintainers.items():
             if maintainer.definition.plan != definitions[build].plan:
                 maintainer.store.update_plan(definitions[build].plan)
-            maintainer.definition = definitions[build]
+            maintainer.set_definition(definitions[build])
         self._builds.set_maintainers(maintainers)
         self._membership.set_catalog_revision(self._catalog_owner.revision)
         stores = await asyncio.to_thread(open_stores)

@@ -64,6 +64,9 @@ class ServedViews:
         self._metadata = metadata
         self._client = client
         self._builds = {build: BuildReports(record) for build, record in committed.records.items()}
+        for definition in committed.catalog.definitions:
+            if reports := self._builds.get(definition.build):
+                reports.set_initial_cause(definition)
         self._minimum_ranks = get_committed_ranks(committed)
         self._ceilings: VersionRanks = {}
         self._served: dict[str, ViewRecord] = {}

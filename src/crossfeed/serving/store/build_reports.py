@@ -5,12 +5,14 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.coordinator.transitions import describe_repair
 from crossfeed.cluster.messages import ServedReport, ViewReport
+from crossfeed.cluster.upgrades import describe_unchecked_build
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 from crossfeed.model.status import LOADING_MESSAGE, ShardStatus, SnapshotId, ViewStatus
 from crossfeed.serving.store.view_state import ViewStates
-from crossfeed.storage.records import ViewRecord
+from crossfeed.storage.records import ViewDefinition, ViewRecord
 
 _COORDINATOR_SILENCE_TIMEOUT = 10.0
 
@@ -49,6 +51,13 @@ class BuildReports:
     def __init__(self, record: ViewRecord) -> None:
         self.report = ViewReport(record, "starting", False)
         self._reported_at = time.monotonic()
+
+    def set_initial_cause(self, definition: ViewDefinition) -> None:
+        """Show, until the first report, what the stored records say against the build's rows."""
+        record = self.report.record
+        cause = describe_repair(record.latest) or describe_unchecked_build(definition)
+        if cause := cause or definition.freeze_cause:
+            self.report = ViewReport(record, cause, True)
 
     def receive_report(self, report: ViewReport) -> None:
         if get_rank(report.record) >= get_rank(self.report.record):

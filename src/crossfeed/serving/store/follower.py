@@ -154,7 +154,11 @@ class Follower:
 
         snapshot = await asyncio.to_thread(read_snapshot)
         view_names = {definition.build: definition.name for definition in snapshot.catalog.definitions}
+        known_builds = set(self._builds)
         self.receive_catalog(view_names, snapshot.catalog.next_build, snapshot.records)
+        for definition in snapshot.catalog.definitions:
+            if definition.build in self._builds and definition.build not in known_builds:
+                self._builds[definition.build].set_initial_cause(definition)
         return snapshot
 
     async def poll_committed_records(self, metadata: MetadataStore) -> None:
