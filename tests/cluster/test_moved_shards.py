@@ -195,6 +195,19 @@ def test_new_log_at_an_edited_url_waits_for_a_comparison_by_the_other_capture(tm
             assert verify(1, "b") == database_id
 
 
+def test_restart_between_the_queries_of_two_urls_does_not_make_two_servers(tmp_path, other_source):
+    metadata = SqliteMetadataStore(tmp_path / "metadata")
+    other, own = create_records(metadata)
+    for shard, record in enumerate((other, own)):
+        record_session(create_source("ab", shard, ""), record)
+    other.write(replace(other.value, checkpoint=Checkpoint(Position(1, 1)), locations=frozenset("a")))
+    before, after = (SourceIdentity(frozenset([name])) for name in ("before", "after"))
+    source = create_source("aA", 1, "")
+    source.fetch_identity, other_source.fetch_identity.return_value = Mock(side_effect=[before, after]), after
+    with pytest.raises(TransientError, match="restarted"):
+        verify_identity(source, [], own, metadata)
+
+
 @pytest.mark.parametrize(
     ("urls", "checkpoint", "error"),
     [

@@ -23,6 +23,6 @@ This replaces the rule about the other shard's slot, so a clone with a copy of t
 **Cost.** Each capture of a source with several shards reads that source's capture records every 5 s. An answer reopens its session once. The new log waits for up to
 that interval, or for as long as the other capture or its server is down, when the views are `stale` anyway. A capture that can query the other URL asks nothing.
 
-**Limit.** A direct comparison of two URLs is two queries, and a restart that completes between them is not noticed until the other capture reconnects.
+The direct comparison of two URLs had the same fault: a restart between its two queries. So the edited URL is queried again afterwards.
 
 **Tests.** `tests/cli/test_mistyped_urls.py` and `tests/cluster/test_moved_shards.py`. Three cases of the latter asserted that such a log starts at once, and now assert the wait.

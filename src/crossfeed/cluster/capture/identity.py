@@ -80,6 +80,10 @@ def verify_identity(
             "this capture cannot query, and waits until the capture of that shard has compared the two",
             f"Check the URL, and run the capture and the server of shard {awaited_shards[0]}.",
         )
+    if earlier_records and stored.checkpoint is None and not matches_last_url(context.url, stored):
+        later_locations = source.fetch_identity(table_names).locations
+        if identity.locations and identity.locations.isdisjoint(later_locations):
+            raise TransientError(f"{context.label} restarted while it was compared with the other shards")
     return identity.database_id
 
 
