@@ -88,3 +88,33 @@ def test_copy_of_a_pipeline_keeps_the_slot_of_the_original(tmp_path, create_data
         assert "is not known on this node" in pipeline.log_path.read_text()
     assert run_command("drop", pipeline.config_path, "--yes").returncode == 0
     assert len(list_replication_objects(old_server.url)) == 2
+
+
+@pytest.mark.parametrize("new_password", ["first-secret", "second-secret"])
+def test_previous_url_gets_only_its_own_password(tmp_path, create_database, old_server, new_password):
+    """The old server accepts `new_password` by now, so the slot stays only if capture does not send it."""
+
+    def add_password(url, password):
+        return url.replace("postgres@", f"capture:{password}@")
+
+    new_url = create_database()
+    execute_sql(new_url, "DROP ROLE IF EXISTS capture; CREATE ROLE capture LOGIN SUPERUSER")
+    execute_sql(old_server.url, "CREATE ROLE capture LOGIN SUPERUSER PASSWORD 'first-secret'")
+    rules = "host all capture 127.0.0.1/32 scram-sha-256\nhost all postgres 127.0.0.1/32 trust\n"
+    (old_server.data_directory / "pg_hba.conf").write_text(rules)
+    execute_sql(old_server.url, "SELECT pg_reload_conf()")
+    with create_pipeline(tmp_path, add_password(old_server.url, "first-secret")) as pipeline:
+        wait_for_sum(pipeline, 7)
+    assert [b"first-secret" in path.read_bytes() for path in list_url_files(tmp_path)] == [False]
+    execute_sql(old_server.url, f"ALTER ROLE capture PASSWORD '{new_password}'")
+    pipeline = create_pipeline(tmp_path, add_password(new_url, new_password))
+    pipeline.environment["PGPASSFILE"] = str(password_file := tmp_path / "pgpass")
+    with pipeline:
+        wait_for_sum(pipeline, 3)
+        if new_password != "first-secret":
+            pipeline.wait_for(lambda: "no password supplied" in pipeline.log_path.read_text())
+            assert len(list_replication_objects(old_server.url)) == 2
+            password_file.touch(0o600)
+            password_file.write_text(f"*:{old_server.port}:*:capture:{new_password}\n")
+        pipeline.wait_for(lambda: not list_replication_objects(old_server.url))
+    execute_sql(new_url, "DROP OWNED BY capture")

@@ -10,7 +10,9 @@ kept a slot that retains WAL without limit under stock settings. So did a dead h
 | The URL in the metadata store | Puts secrets in etcd, and lets its writers choose where a password is sent |
 | Refuse the edit | Breaks the restart with a new primary's URL |
 | The previous URLs' digests in the record, the URLs in local files | Would let `status` show the leak from any node. Not built: a second thread would write the fenced record |
-| **Local files of mode 0600** | Chosen. A standby stores its configured URL too, so that it can release a slot that another node created |
+| Local files of mode 0600 with the whole URL | Built first. `test_no_output_or_stored_file_has_a_password` failed: the local directory is by default the storage directory, which users back up and share. I had not looked for that promise |
+| Those files without the password, and the current one for the login | Sends the new password to a host that may have a new owner |
+| **Those files with a scrypt hash for the password** | Chosen. A configured or remembered password is sent only if it matches. Otherwise libpq's password file applies. A standby stores its configured URL too, so that it can release a slot that another node created |
 
 A URL is stored before its session can create a slot. While a later session is open, a thread visits each host of each other stored URL, and drops this
 shard's slot if that is another database or provably another server. The drop and the start of a session share a lock, where the earlier code only tested a flag.
@@ -26,7 +28,7 @@ What the files made newly dangerous, or newly noisy:
 
 `check` lists the pending URLs and warns of `max_slot_wal_keep_size = -1`. That is no error, since it is the stock setting. `drop` releases them or fails.
 
-**Cost.** Passwords are now on each capture node's disk, by default inside the storage directory. A write takes about 1 ms, at a start, a reload, and a change of the URL or server.
+**Cost.** If both the server and the password are replaced during a stop, the slot is only reported, until the operator supplies the old password. A write takes about 1 ms, plus 61 ms for a hash, at a start, a reload, and a change of the URL or server.
 A server that is gone for good is retried each minute until its file is deleted. A node with an ephemeral disk still only logs the database's name.
 
 **Tests.** `tests/cli/test_replaced_urls.py` and `tests/cli/test_removed_shards.py`.

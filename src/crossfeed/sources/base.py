@@ -41,7 +41,7 @@ with no checkpoint in order to repair a gap.
 
 import itertools
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
@@ -444,6 +444,14 @@ class Source(ABC, Generic[ConfigT]):
     def list_server_urls(self) -> list[str]:
         """Return a URL for each of this URL's servers that may hold the log, including unreachable ones."""
         return [self.context.url]
+
+    def redact_url(self) -> str:
+        """Return a form of the URL without secrets, or raise `ConfigError`. Needs `has_replication_slots`."""
+        raise NotImplementedError
+
+    def restore_url(self, known_urls: Collection[str]) -> str:
+        """Return this redacted URL with those of its secrets that one of `known_urls` has."""
+        raise NotImplementedError
 
     def drop(self, keeps_other_databases: bool = False) -> None:
         """Remove everything that sessions of this pipeline have created in the source.

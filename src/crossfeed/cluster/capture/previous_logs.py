@@ -7,42 +7,57 @@ log can still continue.
 
 import logging
 import threading
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 
 from crossfeed.cluster.capture.identity import create_source_at, digest_url, is_other_server
 from crossfeed.cluster.capture.url_files import StoredUrl, UrlFiles
-from crossfeed.model.errors import CrossfeedError, TransientError
+from crossfeed.config.sources import PostgresConfig
+from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.sources.base import Source
+from crossfeed.sources.registry import create_source
 from crossfeed.storage.records import CaptureRecord
 
 _FIRST_RETRY_DELAY, _MAX_RETRY_DELAY = 2.0, 60.0
 _logger = logging.getLogger(__name__)
 
 
-class PreviousLogs:
-    """The URLs at which one shard has been captured. `first_source` has the URL of the process's start."""
+def _create_slot_source(source: Source, url: str) -> Source:
+    """Return the shard of `source` at the PostgreSQL `url`, even if its type has changed since."""
+    context = source.context
+    if source.has_replication_slots:
+        return create_source_at(source, context.shard, url)
+    config = PostgresConfig(type="postgres", urls=[url] * (context.shard + 1))
+    return create_source(context.source_name, context.shard, config, context.pipeline_id, context.meter)
 
-    def __init__(self, files: UrlFiles, first_source: Source) -> None:
+
+class PreviousLogs:
+    """The URLs at which one shard has been captured. `earlier_urls` only supply passwords."""
+
+    def __init__(self, files: UrlFiles, source: Source, earlier_urls: Iterable[str] = ()) -> None:
         self._files = files
-        self._first_source = first_source
+        self._known_urls = frozenset([*source.context.config.urls, *earlier_urls])
         self._urls = files.read_urls("captured")
+        self._last_registration: tuple[str, frozenset[str]] | None = None
         self._logged_messages: dict[str, str] = {}
         self._lock = threading.Lock()  # Held during a drop, so that no session opens on that server.
 
     def register_url(self, source: Source, record: CaptureRecord) -> None:
         """Store the URL of the last session in `record`, and that of the next. Call before that opens."""
-        candidates = [stored.url for stored in self._files.read_urls("configured").values()]
-        if self._first_source.has_replication_slots:
-            candidates.insert(0, self._first_source.context.url)
-        if source.has_replication_slots:
-            candidates += source.context.config.urls
+        url, last_digest = source.context.url, record.url_digest
+        self._known_urls |= set(source.context.config.urls)
         with self._lock:
-            last_url = {digest_url(url): url for url in candidates}.get(record.url_digest)
-            if last_url and record.url_digest not in self._urls:
-                self._store_url(StoredUrl(last_url))
-            if source.has_replication_slots:
-                self._store_url(StoredUrl(source.context.url, record.locations))
+            if record.source_type == "postgres" and last_digest not in self._urls:
+                if stored := self._files.read_urls("configured").get(last_digest):
+                    self._store_url(last_digest, stored)
+                elif last_url := {digest_url(item): item for item in self._known_urls}.get(last_digest):
+                    with suppress(ConfigError):
+                        self._store_url(
+                            last_digest, StoredUrl(_create_slot_source(source, last_url).redact_url())
+                        )
+            if source.has_replication_slots and self._last_registration != (url, record.locations):
+                self._store_url(digest_url(url), StoredUrl(source.redact_url(), record.locations))
+            self._last_registration = url, record.locations
 
     @contextmanager
     def release_during_session(
@@ -84,6 +99,7 @@ class PreviousLogs:
     def release_all(self, source: Source) -> list[str]:
         """Call after `source.drop`. Return a message for each URL that may still have a slot."""
         self._delete_url(digest_url(source.context.url))
+        self._last_registration = None
         return self._release_urls(
             source, frozenset(), lambda server: server.drop_inactive_log(), threading.Event()
         )
@@ -100,7 +116,8 @@ class PreviousLogs:
     def _describe_url(self, source: Source, digest: str) -> str:
         return (
             f"a previous URL of {source.context.label} may still hold this pipeline's replication slot. If "
-            f"its server no longer exists, stop capture and delete {self._files.get_path(digest, 'captured')}"
+            "its password is no longer configured, add that to ~/.pgpass. If its server no longer exists, "
+            f"stop capture and delete {self._files.get_path(digest, 'captured')}"
         )
 
     def _release_urls(
@@ -113,15 +130,16 @@ class PreviousLogs:
         """Try each server of each previous URL once, and return the failures."""
         failures = []
         for digest, stored in self._list_previous_urls(source).items():
-            server_urls = create_source_at(source, source.context.shard, stored.url).list_server_urls()
+            previous_url = _create_slot_source(source, stored.url).restore_url(self._known_urls)
+            server_urls = _create_slot_source(source, previous_url).list_server_urls()
             causes = []
             for url in server_urls:
                 try:
-                    drop_log(create_source_at(source, source.context.shard, url))
+                    drop_log(_create_slot_source(source, url))
                 except CrossfeedError as error:
                     causes.append(error.message)
             # Such a URL was another route to the current server, and need not work any more.
-            is_alias = server_urls == [stored.url] and not stored.locations.isdisjoint(current_locations)
+            is_alias = server_urls == [previous_url] and not stored.locations.isdisjoint(current_locations)
             with self._lock:
                 if is_cancelled.is_set():
                     break
@@ -134,10 +152,9 @@ class PreviousLogs:
                 _logger.error("%s", failures[-1])
         return failures
 
-    def _store_url(self, stored: StoredUrl) -> None:
-        if self._urls.get(digest := digest_url(stored.url)) != stored:
-            self._urls[digest] = stored
-            self._files.write_url(stored, "captured")
+    def _store_url(self, digest: str, stored: StoredUrl) -> None:
+        self._urls[digest] = stored
+        self._files.write_url(digest, stored, "captured")
 
     def _delete_url(self, digest: str) -> None:
         self._urls.pop(digest, None)

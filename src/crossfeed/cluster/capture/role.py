@@ -36,7 +36,7 @@ from crossfeed.cluster.capture.retention import (
 )
 from crossfeed.cluster.capture.session import CaptureSession, UnreadableStateError
 from crossfeed.cluster.capture.suspensions import Suspensions
-from crossfeed.cluster.capture.url_files import StoredUrl, UrlFiles
+from crossfeed.cluster.capture.url_files import UrlFiles
 from crossfeed.cluster.catalog import find_reconfigured_mirrors
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.health import measure_source_delay
@@ -142,7 +142,9 @@ class _ActiveCapture:
         self._config = self._seen_config = matching[-1] if matching else node.config
         self._source = self._create_source()
         url_files = UrlFiles(node.config.local_directory, node.storage.pipeline_id, shard_id)
-        self._previous_logs = PreviousLogs(url_files, self._source)
+        self._previous_logs = PreviousLogs(
+            url_files, self._source, [_get_url(item, shard_id) for item in earlier_configs]
+        )
         self._requested_locations: frozenset[str] = frozenset()
         self._view_follower = ViewFollower(node.storage.metadata, shard_id, request_views)
         self._views = self._view_follower.views
@@ -483,9 +485,7 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
             url = _get_url(config, shard_id)
             earlier_configs = [*(item for item in earlier_configs if _get_url(item, shard_id) != url), config]
             source = create_source(*shard_id, config.sources[shard_id.source], node.storage.pipeline_id)
-            if source.has_replication_slots:
-                url_files = UrlFiles(config.local_directory, node.storage.pipeline_id, shard_id)
-                url_files.write_url(StoredUrl(url), "configured")
+            UrlFiles(config.local_directory, node.storage.pipeline_id, shard_id).write_configured_url(source)
 
     watcher.handle_change = remember_config
     remember_config(watcher.config)

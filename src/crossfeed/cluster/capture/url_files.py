@@ -1,6 +1,6 @@
 """The URLs at which a shard may have a replication slot, in files that only this user can read.
 
-The metadata store has no secrets, so only these files can lead to a slot whose URL has left the
+The metadata store has no URLs, so only these files can lead to a slot whose URL has left the
 configuration. A copy of the directory is ignored, because the slots belong to the original pipeline.
 """
 
@@ -15,6 +15,8 @@ from typing import Literal
 import msgspec
 
 from crossfeed.cluster.capture.identity import digest_url
+from crossfeed.model.errors import ConfigError
+from crossfeed.sources.base import Source
 from crossfeed.storage.object_store import sync_directory
 from crossfeed.storage.records import ShardId
 
@@ -25,7 +27,7 @@ _logger = logging.getLogger(__name__)
 
 
 class StoredUrl(msgspec.Struct, frozen=True):
-    """A URL with its credentials, and the `SourceIdentity.locations` of its last session, if known."""
+    """A `Source.redact_url`, and the `SourceIdentity.locations` of its last session, if known."""
 
     url: str
     locations: frozenset[str] = frozenset()
@@ -52,8 +54,13 @@ class UrlFiles:
                         urls[path.stem] = stored
         return urls
 
-    def write_url(self, stored: StoredUrl, state: UrlState) -> None:
-        path = self.get_path(digest_url(stored.url), state)
+    def write_configured_url(self, source: Source) -> None:
+        if source.has_replication_slots:
+            with suppress(ConfigError):  # An invalid URL leads to no slot.
+                self.write_url(digest_url(source.context.url), StoredUrl(source.redact_url()), "configured")
+
+    def write_url(self, digest: str, stored: StoredUrl, state: UrlState) -> None:
+        path = self.get_path(digest, state)
         try:
             self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             with tempfile.NamedTemporaryFile(dir=self._directory, delete=False) as file:  # Has mode 0600.

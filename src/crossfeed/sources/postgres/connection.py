@@ -216,7 +216,7 @@ def _connect(context: ShardContext, cancelled: threading.Event, overrides: dict[
         "application_name": "crossfeed",
         "target_session_attrs": "primary",
     }
-    parameters: dict[str, Any] = defaults | _parse_url(context) | {"client_encoding": "UTF8"} | overrides
+    parameters: dict[str, Any] = defaults | parse_url(context) | {"client_encoding": "UTF8"} | overrides
     try:
         connection = Connection.connect(autocommit=True, **parameters)
     except psycopg.Error as error:
@@ -239,13 +239,13 @@ def _connect(context: ShardContext, cancelled: threading.Event, overrides: dict[
 
 
 def has_several_hosts(context: ShardContext) -> bool:
-    parameters = _parse_url(context)
+    parameters = parse_url(context)
     return any("," in parameters.get(key, "") for key in ("host", "hostaddr"))
 
 
 def list_addresses(context: ShardContext) -> list[dict[str, str]]:
     """Resolve the URL's hosts, and return the libpq parameters that select each address."""
-    attempts = conninfo_attempts(_parse_url(context))
+    attempts = conninfo_attempts(parse_url(context))
     return [{key: str(attempt.get(key, "")) for key in _ADDRESS_KEYS} for attempt in attempts]
 
 
@@ -290,11 +290,11 @@ def _sort_hosts(context: ShardContext, cancelled: threading.Event) -> dict[str, 
             "Stop the one that the application does not use, or remove it from the URL.",
         )
     host_lists = {key: ",".join(address[key] for address in addresses) for key in addresses[0]}
-    is_balanced = "load_balance_hosts" in _parse_url(context)
+    is_balanced = "load_balance_hosts" in parse_url(context)
     return host_lists | ({"load_balance_hosts": "disable"} if is_balanced else {})
 
 
-def _parse_url(context: ShardContext) -> dict[str, Any]:
+def parse_url(context: ShardContext) -> dict[str, Any]:
     """Return the URL's libpq parameters. libpq's own messages can quote parts of the password."""
     error = ConfigError(
         f"{context.label}: the URL is not a valid PostgreSQL connection URL",

@@ -1,6 +1,6 @@
 """The connector's entry point."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import closing, contextmanager
 
 from crossfeed.config.sources import PostgresConfig
@@ -28,6 +28,7 @@ from crossfeed.sources.postgres.slot import drop_slot, is_slot_active
 from crossfeed.sources.postgres.synchronous_standby import list_standby_warnings
 from crossfeed.sources.postgres.tables import describe_table
 from crossfeed.sources.postgres.transactions import fetch_head_lsn
+from crossfeed.sources.postgres.url_secrets import redact_url, restore_url
 
 _SLOT_NAMES_QUERY = "SELECT slot_name FROM pg_replication_slots WHERE database = current_database()"
 
@@ -105,6 +106,12 @@ class PostgresSource(Source[PostgresConfig]):
 
     def list_server_urls(self) -> list[str]:
         return list_server_urls(self.context)
+
+    def redact_url(self) -> str:
+        return redact_url(self.context)
+
+    def restore_url(self, known_urls: Collection[str]) -> str:
+        return restore_url(self.context, known_urls)
 
     def drop(self, keeps_other_databases: bool = False) -> None:
         with self._connect() as connection:
