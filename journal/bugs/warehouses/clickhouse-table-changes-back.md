@@ -48,6 +48,9 @@ Tables of 100,000 rows, on two cores of a busy machine. The ranges are over thre
 
 No poll of 90 under 6 to 25 inserts a second was held, before or after.
 
+With a writer that set and cleared a key in two tables at about 20 statements a second, for 14 s on each of three pairs of engines, 4 of 240 polls were wrong before.
+Afterwards none of 116 was, and one was held. Those tables had one row, so the added query halved the rate of polls that have no interval.
+
 ## What remains
 
 The server leaves no trace of two `EXCHANGE TABLES` or of `KILL MUTATION`, nor of a part that is inserted and dropped where dropped parts are deleted at once. Both halves must

@@ -10,6 +10,7 @@ from crossfeed.cluster.messages import ServedReport, ViewReport
 from crossfeed.cluster.upgrades import describe_unchecked_build
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
+from crossfeed.model.position_scopes import get_generation_offset
 from crossfeed.model.status import LOADING_MESSAGE, ShardStatus, SnapshotId, ViewStatus
 from crossfeed.serving.store.view_state import ViewStates
 from crossfeed.storage.records import ViewDefinition, ViewRecord
@@ -82,15 +83,17 @@ class BuildReports:
         shards = tuple(
             ShardStatus(
                 *cursor.shard_id,
-                cursor.position.generation,
+                cursor.position.generation + generation_offset,
                 cursor.text,
                 cursor.complete_at,
                 "stale" if cause else "lagging" if cursor.unknown_lag_cause else "fresh",
                 cause or cursor.unknown_lag_cause,
                 cursor.position.offset,
                 is_lag_known=not cursor.unknown_lag_cause,
+                generation_offset=generation_offset,
             )
             for cursor in record.cursors
+            for generation_offset in [get_generation_offset(record.position_scopes, cursor.shard_id.source)]
         )
         snapshot_id = SnapshotId(record.build, record.manifest.sequence)
         return ViewStatus(

@@ -1,0 +1,106 @@
+"""The position of a view that is edited to read another Delta table."""
+
+import json
+from types import SimpleNamespace
+
+import pytest
+
+from crossfeed.cli.status import fetch_status
+from crossfeed.cluster.messages import HeadRead
+from crossfeed.config.loader import load_config
+from crossfeed.model.position_scopes import PositionScope
+from crossfeed.model.positions import Position
+from crossfeed.serving.sql.wait_target import WaitTarget
+from crossfeed.serving.store.build_reports import BuildReports
+from crossfeed.storage.pipeline_storage import open_storage
+from crossfeed.storage.records import Cursor, ShardId, ViewRecord
+from tests.export.readers import open_table
+from tests.rebuild.support import ObservedPipeline
+from tests.sources.delta.lake import Lake, build_rates
+
+CONFIG = """
+storage.url = "data"
+views.other.sql = "SELECT id FROM warehouse.v3 JOIN warehouse.v0 USING (id)"
+[sources.warehouse]
+type = "delta"
+urls = ["lake"]
+""" + "".join(f'tables.v{version}.primary_key = ["id"]\n' for version in range(4))
+VIEW = """
+[views.{name}]
+sql = "SELECT {columns} FROM warehouse.v{version}"
+export = {{ url = "exported", interval_seconds = 0.2 }}
+"""
+POSITION_SQL = "SELECT generation, position FROM crossfeed.positions WHERE view_name = %s"
+
+
+@pytest.mark.parametrize("query_node_count", [0, 2])
+def test_edit_to_another_table_raises_only_that_views_generation(tmp_path, query_node_count):
+    def write_config(version, name="edited", columns="id"):
+        view = "" if version is None else VIEW.format(name=name, columns=columns, version=version)
+        pipeline.config_path.write_text(CONFIG + view)
+
+    def read_exported_position():
+        if not (tmp_path / "exported" / "_delta_log" / f"{0:020}.json").exists():
+            return None
+        commit = next(open_table(export).history(1))
+        [shard] = json.loads(commit["userMetadata"])["positions"]
+        return shard["generation"], shard["position"]
+
+    def read_monitored_generations():
+        views = fetch_status(open_storage(config)).views
+        return [item.generation for view in views if view.name == "edited" for item in view.positions]
+
+    def assert_position(generation, version, name="edited", exported_generation=None):
+        pipeline.wait_for(lambda: pipeline.query(f"SELECT max(id) FROM {name}") == [(version,)])
+        assert pipeline.wait_for(lambda: pipeline.query(POSITION_SQL, name)) == [(generation, str(version))]
+        pipeline.wait_for(lambda: (read_exported_position() or (0, ""))[1] == str(version))
+        assert read_exported_position()[0] == (exported_generation or generation)
+
+    lake = Lake(tmp_path / "lake")
+    for version in range(4):  # Each table has the version in its name, which is also its highest key.
+        lake.create(build_rates([0]), f"v{version}")
+        for key in range(1, version + 1):
+            lake.write(build_rates([key]), f"v{version}")
+    pipeline = ObservedPipeline(tmp_path / "crossfeed.toml", 1, query_node_count)
+    write_config(3)
+    config = load_config(pipeline.config_path)
+    export = config.exports["edited"]
+    with pipeline:
+        assert_position(1, 3)
+        write_config(2)
+        assert pipeline.reload()
+        assert_position(2, 2)
+        pipeline.wait_for(lambda: read_monitored_generations() == [2])
+
+        write_config(2, columns="id, rate")
+        assert pipeline.reload()
+        pipeline.wait_for(lambda: pipeline.query("SELECT rate FROM edited"))
+        assert_position(2, 2)
+
+        write_config(None)
+        assert pipeline.reload()
+        pipeline.wait_for(lambda: not pipeline.list_builds("edited"))
+        pipeline.stop()
+        write_config(1)
+        pipeline.start()
+        assert_position(3, 1)
+
+        write_config(0, name="renamed")
+        assert pipeline.reload()
+        assert_position(1, 0, "renamed", exported_generation=4)
+        assert pipeline.read_generations("other", "warehouse") == [1]
+        assert not any(record.repair_counts for record in pipeline.read_views().records.values())
+
+
+@pytest.mark.parametrize("position", [None, "5"])
+@pytest.mark.parametrize(("head_generation", "is_reached"), [(1, True), (2, False)])
+def test_raised_generation_does_not_end_a_wait_for_a_new_log(position, head_generation, is_reached):
+    shard_id, scopes = ShardId("warehouse", 0), {"warehouse": PositionScope(("v1",), 1)}
+    cursors = (Cursor(shard_id, 0, Position(1, 5), "5", 2.0),)
+    record = ViewRecord("edited", 1, 1, None, version=1, cursors=cursors, position_scopes=scopes)
+    status = BuildReports(record).build_status(record)
+    views = {"edited": SimpleNamespace(status=status, is_published=True)}
+    target = WaitTarget("warehouse", position, None, None, called_at=1.0)
+
+    assert status.shards[0].generation == 2
+    assert target.is_reached(views, {shard_id: HeadRead(head_generation, 5)}) == is_reached
