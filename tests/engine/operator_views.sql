@@ -1,5 +1,5 @@
 -- grouped sums
-SELECT k, name, count(*) AS c, count(n) AS counted, sum(n) AS s, sum(d) AS sd, avg(d)::FLOAT AS ad,
+SELECT k, name, count(*) AS c, count(n) AS counted, sum(n) AS s, sum(d) AS sd, avg(d)::REAL AS ad,
     avg(id) AS ai FROM db.t0 GROUP BY k, name;
 -- global aggregate
 SELECT count(*) AS c, sum(d) AS s, min(name) AS first, max(u) AS last, bool_or(n > 1) AS b FROM db.t0 WHERE k = 1;

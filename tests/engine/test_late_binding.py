@@ -160,7 +160,7 @@ def test_dimension_reveals_a_failing_fact_row():
         "CASE WHEN amount < rate THEN id * id ELSE zone_id END",
         "tier = id",
         "(tier || id)::SMALLINT",
-        "greatest(amount, rate)::FLOAT::INTEGER",
+        "greatest(amount, rate)::REAL::INTEGER",
     ],
 )
 def test_view_blocks_exactly_when_reading_it_would_fail(expression):
