@@ -1,5 +1,6 @@
 """`crossfeed verify` on wrong rows that the log keeps writing, or that no row of the view needs."""
 
+from contextlib import contextmanager, nullcontext
 from datetime import UTC, datetime
 
 import pytest
@@ -103,14 +104,21 @@ def test_right_counter_is_not_reported_while_it_is_incremented(examples):
     assert not any(example.startswith("id = 0") for example in examples["tiers"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only keys that differ at first are replayed")
+@pytest.mark.parametrize("is_reverted", [False, True])
 def test_counter_is_found_although_its_error_equals_its_increments_until_the_first_read(
-    tmp_path, monkeypatch
+    tmp_path, monkeypatch, is_reverted
 ):
+    """A reverted increment is in no checkpoint, because capture is paused until the read has ended."""
+
+    @contextmanager
     def increment_before_first_read(source, table):
         monkeypatch.setattr(ValkeySource, "open_table_reader", open_table_reader)
-        client.hincrby("tier:1", "points")
-        return open_table_reader(source, table)
+        with pipeline.pause_role("capture") if is_reverted else nullcontext():
+            client.hincrby("tier:1", "points")
+            with open_table_reader(source, table) as reader:
+                yield reader
+            if is_reverted:
+                client.hincrby("tier:1", "points", -1)
 
     path, open_table_reader = tmp_path / "crossfeed.toml", ValkeySource.open_table_reader
     with build_server(tmp_path / "valkey") as server:

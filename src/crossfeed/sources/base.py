@@ -162,6 +162,17 @@ class RowReplay(ABC):
         """Return the rows that exist at the reached checkpoint, and whose values follow from the log."""
 
 
+class SnapshotReplay(ABC):
+    """One read of a keyless table without a session, and the log from there to a checkpoint of capture."""
+
+    @abstractmethod
+    def create_checksums(self) -> TableChecksums: ...
+
+    @abstractmethod
+    def read_later_changes(self, position: Position) -> Iterator[Changes]:
+        """Yield the changes up to `position` that the read lacks. `position` must include the read."""
+
+
 @dataclass(frozen=True)
 class SessionRequest:
     """What a session captures, and where it resumes.
@@ -425,6 +436,14 @@ class Source(ABC, Generic[ConfigT]):
     def open_replay(self, table: TableSchema, keys: pa.Table) -> AbstractContextManager[RowReplay]:
         """Replay the rows with the primary keys in `keys`. Needed only if `computes_logged_rows`."""
         raise NotImplementedError
+
+    def open_snapshot_replay(self, table: TableSchema) -> AbstractContextManager[SnapshotReplay]:
+        """Replaces `open_table_reader` for a keyless `table`."""
+        raise NotImplementedError
+
+    def updates_filtered_rows(self, table: TableSchema) -> bool:
+        """Return whether a row that fails `table.predicate` is logged, and can pass by a partial update."""
+        return False
 
     def compile_kernels(self) -> None:
         """Compile the decoder's loops before their first use, which takes seconds on a new machine."""

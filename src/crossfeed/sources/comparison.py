@@ -58,6 +58,11 @@ class RowComparison:
     def add_source_rows(self, rows: pa.Table) -> None:
         self._add_rows(rows, is_stored=False)
 
+    def add_source_changes(self, changes: Changes, sign: int) -> None:
+        """Apply `changes` to a keyless table's source rows, or undo them if `sign` is -1."""
+        if len(changes):
+            self._add_marked_rows(consolidate_rows(add_weights(changes, sign)), is_stored=False)
+
     def read_differences(self) -> Iterator[RowDifferences]:
         """Yield the differences in non-empty parts."""
         for rows in self._rows.read_partitions():
@@ -72,6 +77,10 @@ class RowComparison:
     def _add_rows(self, rows: pa.Table, is_stored: bool) -> None:
         if rows.num_rows:
             rows = consolidate_rows(add_weights(Changes.from_rows(rows))) if self._is_keyless else rows
+            self._add_marked_rows(rows, is_stored)
+
+    def _add_marked_rows(self, rows: pa.Table, is_stored: bool) -> None:
+        if rows.num_rows:
             with self._lock:
                 self._rows.add(rows.append_column(_IS_STORED, pa.repeat(is_stored, rows.num_rows)))
 

@@ -31,9 +31,9 @@ def build_weighted_schema(table: TableSchema) -> TableSchema:
     return replace(table, columns=columns, primary_key=(DIGEST_COLUMN.name,))
 
 
-def add_weights(changes: Changes) -> pa.Table:
-    """Return the rows of `changes` with their digests, and with the weight 1, or -1 for a delete."""
-    weights = pa.array(np.where(changes.operations == Operation.DELETE, -1, 1))
+def add_weights(changes: Changes, sign: int = 1) -> pa.Table:
+    """Return the rows of `changes` with their digests, and with the weight `sign`, negated for a delete."""
+    weights = pa.array(np.where(changes.operations == Operation.DELETE, -sign, sign))
     rows = changes.rows.append_column(DIGEST_COLUMN.name, _compute_digests(changes.rows))
     return rows.append_column(WEIGHT_COLUMN.name, weights)
 

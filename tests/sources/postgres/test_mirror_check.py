@@ -1,64 +1,30 @@
 """Which logged writes excuse a difference between a mirror and its table."""
 
-from contextlib import closing
-from types import SimpleNamespace
+import functools
+import itertools
+from contextlib import ExitStack
 
-import pyarrow as pa
+import psycopg
 import pytest
-from msgspec.structs import replace
 
-from crossfeed.cluster.verification.database import open_scratch_database
-from crossfeed.cluster.verification.mirror_check import MirrorCheck
-from crossfeed.cluster.verification.needed_rows import define_needed_rows
-from crossfeed.planner.reductions import ReductionFinder
-from crossfeed.planner.sandbox import Sandbox
-from tests.planner.catalog import plan_sql
-from tests.sources.replica import Replica
+from crossfeed.cluster.verification import filtered_rows
+from tests.background import run_repeatedly
+from tests.sources.mirror_checks import open_mirror_check
 
 INSERT_SQL = "INSERT INTO events VALUES (1, 0), (1, 0)"
 DELETE_SQL = "DELETE FROM events WHERE ctid IN (SELECT ctid FROM events LIMIT 2)"
 REWRITE_SQL = "UPDATE events SET amount = amount + 1"
 
 
-class RecordingReplica(Replica):
-    """Keeps the logged changes, and stands for a `LogCopy`."""
-
-    def __init__(self, source, table):
-        super().__init__(source, [table])
-        self._changes = []
-
-    def fetch_position(self):
-        return self.checkpoint.position
-
-    def wait_until(self, cursor, has_reached, stall_timeout):
-        self.read_until(lambda: has_reached(self.checkpoint), stall_timeout)
-
-    def read_changes(self, cursor, table_name):
-        return iter(self._changes)
-
-    def _apply_changes(self, table, changes):
-        self._changes.append(changes)
-
-
 @pytest.fixture
 def list_differences(database, tmp_path):
     def compare_mirror(view_sql, mirror_rows, write_sql="SELECT", path="mirror"):
         """Return the reported rows. `write_sql` runs between the mirror's position and the first read."""
-        plan = plan_sql(view_sql, [database.source.describe_table(["events"])])
-        [mirror] = plan.mirrors
-        with closing(Sandbox()) as sandbox:
-            mirror = replace(mirror, predicate=ReductionFinder(plan, sandbox).find_predicate(mirror))
-        rows = pa.Table.from_pylist(mirror_rows, mirror.table.arrow_schema)
-        version = SimpleNamespace(record=SimpleNamespace(get_access_path=lambda _: path))
-        with (
-            RecordingReplica(database.source, mirror.table) as log,
-            open_scratch_database(tmp_path) as scratch,
-        ):
-            log.read_until(lambda: True)
+        with open_mirror_check(
+            database.source, "events", view_sql, mirror_rows, path, tmp_path
+        ) as list_examples:
             database.execute(write_sql)
-            check = MirrorCheck(scratch, database.source, define_needed_rows(scratch, plan, mirror, version))
-            differences = check.find_differences(lambda: iter([rows]), None, log, 60)
-        return [example for difference in differences for example in difference.examples]
+            return list_examples()
 
     return compare_mirror
 
@@ -76,12 +42,10 @@ def list_differences(database, tmp_path):
         (10, 0, DELETE_SQL),
         (2, 3, DELETE_SQL),
         (10, 13, INSERT_SQL),
-        pytest.param(
-            10,
-            9,
-            f"{INSERT_SQL}; {DELETE_SQL}",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read has no log position"),
-        ),
+        (10, 9, f"{INSERT_SQL}; {DELETE_SQL}"),
+        (10, 12, INSERT_SQL),
+        (10, 8, DELETE_SQL),
+        (10, 10, f"TRUNCATE events; {INSERT_SQL}"),
     ],
 )
 def test_copy_count_is_reported_only_if_it_is_wrong(
@@ -96,15 +60,34 @@ def test_copy_count_is_reported_only_if_it_is_wrong(
     )
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        1,
-        pytest.param(
-            0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the read omits the row")
-        ),
-    ],
-)
+@pytest.mark.parametrize("count_error", [-1, 0, 1])
+def test_copy_count_is_exact_under_concurrent_writes(count_error, database, tmp_path):
+    def execute_next(connection, statements):
+        connection.execute(next(statements))
+
+    database.execute("""
+        CREATE TABLE events (kind int, writer int);
+        ALTER TABLE events REPLICA IDENTITY FULL;
+        INSERT INTO events SELECT 1, -1 FROM generate_series(1, 10)""")
+    sql, rows = "SELECT kind FROM erp.events", [{"kind": 1}] * (10 + count_error)
+    with (
+        open_mirror_check(database.source, "events", sql, rows, "mirror", tmp_path) as list_examples,
+        ExitStack() as writers,
+    ):
+        for writer in range(3):
+            connection = writers.enter_context(psycopg.connect(database.url, autocommit=True))
+            insert_sql = f"INSERT INTO events VALUES (1, {writer})"
+            statements = itertools.cycle([insert_sql] * 7 + [f"DELETE FROM events WHERE writer = {writer}"])
+            writers.enter_context(
+                run_repeatedly(functools.partial(execute_next, connection, statements), 0.001)
+            )
+        for _ in range(3):
+            assert [example.partition(":")[0] for example in list_examples()] == ["kind = 1"] * abs(
+                count_error
+            )
+
+
+@pytest.mark.parametrize("kind", [1, 0])
 def test_wrong_value_in_a_prefiltered_mirror_is_reported(kind, database, list_differences):
     """A stored row that fails the predicate keeps its wrong value if a partial update lets it pass."""
     database.execute(f"""
@@ -113,3 +96,23 @@ def test_wrong_value_in_a_prefiltered_mirror_is_reported(kind, database, list_di
     sql, rows = "SELECT * FROM erp.events WHERE kind = 1", [{"id": 1, "kind": kind, "amount": 4}]
     expected = ["id = 1: amount is 4 in the mirror and 5 in the source"]
     assert list_differences(sql, rows, path="prefilter") == expected
+
+
+@pytest.mark.parametrize("max_key_count", [2, 100])
+def test_only_wrong_rows_that_fail_the_prefilter_are_reported(
+    max_key_count, database, list_differences, monkeypatch
+):
+    monkeypatch.setattr(filtered_rows, "_KEYS_PER_READ", 2)
+    monkeypatch.setattr(filtered_rows, "_MAX_KEY_COUNT", max_key_count)
+    database.execute("""
+        CREATE TABLE events (id int, name text, kind int, amount int, PRIMARY KEY (name, id));
+        INSERT INTO events SELECT n, 'it''s ' || n % 2, 0, 5 FROM generate_series(1, 20) n""")
+    amounts = {1: 4, 2: 5, 3: 5, 4: 5, 5: 4, 99: 5}
+    rows = [
+        {"id": key, "name": f"it's {key % 2}", "kind": 0, "amount": item} for key, item in amounts.items()
+    ]
+    write_sql = "UPDATE events SET amount = 6 WHERE id = 2; DELETE FROM events WHERE id = 3"
+    examples = list_differences("SELECT * FROM erp.events WHERE kind = 1", rows, write_sql, "prefilter")
+    assert examples == [
+        f'name = "it\'s 1", id = {key}: amount is 4 in the mirror and 5 in the source' for key in (1, 5)
+    ]

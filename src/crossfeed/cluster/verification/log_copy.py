@@ -54,10 +54,10 @@ class LogCopy:
 
     def wait_until(
         self, cursor: Cursor, has_reached: Callable[[Checkpoint], bool], stall_timeout: float
-    ) -> int:
+    ) -> tuple[Checkpoint, int]:
         """Wait until the log of `cursor` is copied up to a checkpoint that satisfies `has_reached`.
 
-        Returns the sequence number of the first segment after that checkpoint.
+        Returns that checkpoint, and the sequence number of the first segment after it.
         """
         position, deadline = None, 0.0
         while True:
@@ -69,11 +69,11 @@ class LogCopy:
                 raise IncompleteLogError(f"the log of {self._label} has been replaced")
             includes_cursor = position and position.log_offset >= cursor.position.log_offset
             if checkpoint and includes_cursor and has_reached(checkpoint):
-                return end_sequence
+                return checkpoint, end_sequence
             if time.monotonic() > deadline:
                 raise TransientError(
-                    f"{self._label} differs from its mirror, but capture has not advanced for "
-                    f"{stall_timeout:g} seconds, so the changes may be waiting in the log",
+                    f"{self._label} is ahead of its mirror, and capture has not advanced for "
+                    f"{stall_timeout:g} seconds, so late rows cannot be told from wrong ones",
                     "Start the pipeline, or see why it has stopped with `crossfeed status`.",
                 )
             time.sleep(_POLL_INTERVAL)

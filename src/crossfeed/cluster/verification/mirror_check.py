@@ -5,26 +5,29 @@ that the log does not write in `(P, H]` was the same in the source all that time
 mirror is wrong. A value that the log does write is replaced in a later version, whatever the mirror holds.
 So a difference is dropped exactly if the log writes that column of that row, or inserts or deletes the row.
 
-A write to a keyless table only adds or removes one copy of a row, which corrects no count. A read includes
-some of the writes in `(P, H]`, so a difference is dropped only if their inserts or their deletes cover it.
+A write to a keyless table corrects no count, so `keyless_check` computes that table at exactly P instead.
 
 A log of net changes has whole rows, which capture may build from its own, equally wrong copy. There, an
 update counts as a write only of the columns in which it differs from the mirror. That excuses a wrong
-counter too, so `replay_check` then compares the logged values of the dropped rows with the source.
+counter too, so `replay_check` then compares the logged values with the source.
 
 Such a log also omits a value that changes and changes back between two checkpoints, and a commit may
 be in a log before queries see it. Therefore the source is read again, and a row is reported only if it
 differs every time, until several reads in a row have cleared no further row.
 """
 
-from collections.abc import Iterator
+import itertools
+from collections.abc import Iterable, Iterator
 from contextlib import closing
+from dataclasses import replace
 
 import duckdb
 import numpy as np
 import pyarrow as pa
 
 from crossfeed.cluster.verification.database import define_columns, insert_rows
+from crossfeed.cluster.verification.filtered_rows import add_selected_rows, build_key_predicates
+from crossfeed.cluster.verification.keyless_check import collect_keyless_rows
 from crossfeed.cluster.verification.log_copy import LogCopy
 from crossfeed.cluster.verification.needed_rows import NeededRows
 from crossfeed.cluster.verification.replay_check import find_wrong_logged_rows
@@ -36,7 +39,7 @@ from crossfeed.sources.base import Source
 from crossfeed.sources.checksums import ReadRows
 from crossfeed.sources.comparison import RowComparison, RowDifferences
 from crossfeed.sources.diff import collect_rows
-from crossfeed.sources.multisets import WEIGHT_COLUMN, add_weights, build_weighted_schema
+from crossfeed.sources.multisets import WEIGHT_COLUMN, build_weighted_schema
 from crossfeed.sources.warehouse import coalesce_tables
 from crossfeed.storage.records import Cursor
 
@@ -47,10 +50,6 @@ _DESCRIPTIONS = {
     "changed": "with other values in the mirror than in the source",
     "repeated": "in the mirror more than once",
 }
-_COVERS_COUNT_SQL = """
-    any_value(CASE kind WHEN 'missing' THEN c{0} WHEN 'extra' THEN -m{0} ELSE c{0} - m{0} END)
-    BETWEEN sum(least(weight, 0)) AND sum(greatest(weight, 0))
-"""
 
 
 class MirrorCheck:
@@ -65,7 +64,7 @@ class MirrorCheck:
         table = needed_rows.table
         table = table if table.primary_key else build_weighted_schema(table)
         self._needed_rows = needed_rows
-        self._compares_logged_values = bool(needed_rows.table.primary_key) and not source.logs_every_write
+        self._compares_logged_values = not source.logs_every_write
         self._database = database
         self._source = source
         self._table = table
@@ -77,13 +76,35 @@ class MirrorCheck:
     def find_differences(
         self, read_mirror_rows: ReadRows, cursor: Cursor, log: LogCopy, stall_timeout: float
     ) -> tuple[Difference, ...]:
-        self._read_suspects(read_mirror_rows, is_first_read=True)
-        if self._source.computes_logged_rows:
-            self._database.execute(f"CREATE TABLE first_suspects AS SELECT {self._keys} FROM suspects")
-        self._confirm_suspects(read_mirror_rows, cursor, log, stall_timeout)
-        if self._source.computes_logged_rows:
-            self._add_wrong_logged_rows(cursor, log, stall_timeout)
+        if not self._needed_rows.table.primary_key:
+            self._check_keyless_table(read_mirror_rows, cursor, log, stall_timeout)
+        else:
+            self._read_suspects(read_mirror_rows, is_first_read=True)
+            self._database.execute(
+                f"CREATE TABLE missing_keys AS SELECT {self._keys} FROM suspects WHERE kind = 'missing'"
+            )
+            self._confirm_suspects(read_mirror_rows, cursor, log, stall_timeout)
+            if self._source.computes_logged_rows:
+                self._add_wrong_logged_rows(read_mirror_rows, cursor, log, stall_timeout)
         return tuple(filter(None, map(self._describe_suspects, _DESCRIPTIONS)))
+
+    def _check_keyless_table(
+        self, read_mirror_rows: ReadRows, cursor: Cursor, log: LogCopy, stall_timeout: float
+    ) -> None:
+        table, weight = self._needed_rows.table, f"c{self._names.index(WEIGHT_COLUMN.name)}"
+        for is_first_read in (True, False):
+            with closing(RowComparison(table)) as comparison:
+                has_rows = collect_keyless_rows(
+                    self._source, table, read_mirror_rows, comparison, cursor, log, stall_timeout
+                )
+                self._create_latest(comparison.read_differences() if has_rows else ())
+            # A bucket with equal checksums leaves only the log's weights.
+            self._database.execute(
+                f"UPDATE latest SET kind = 'extra' WHERE kind = 'missing' AND {weight} < 0"
+            )
+            self._update_suspects(is_first_read)
+            if not self._count_suspects():
+                return
 
     def _confirm_suspects(
         self, read_mirror_rows: ReadRows, cursor: Cursor, log: LogCopy, stall_timeout: float
@@ -103,21 +124,65 @@ class MirrorCheck:
             previous_count, suspect_count = suspect_count, drop_written_until_head()
             confirmation_count = confirmation_count + 1 if suspect_count == previous_count else 0
 
-    def _add_wrong_logged_rows(self, cursor: Cursor, log: LogCopy, stall_timeout: float) -> None:
-        """Return to `suspects` the dropped rows whose logged values differ from the source's."""
-        query = (
-            f"SELECT DISTINCT {self._keys} FROM first_suspects "
-            f"ANTI JOIN suspects ON {self._format_key_match('first_suspects')}"
+    def _add_wrong_logged_rows(
+        self, read_mirror_rows: ReadRows, cursor: Cursor, log: LogCopy, stall_timeout: float
+    ) -> None:
+        """Add to `suspects` the other rows whose values, with the log's changes, differ from the source's."""
+
+        def replay_keys(keys: pa.Table, mirror_rows: pa.Table) -> Iterator[RowDifferences]:
+            if keys.num_rows:
+                rows, logged = find_wrong_logged_rows(
+                    self._source, self._table, keys, mirror_rows, cursor, log, stall_timeout
+                )
+                yield RowDifferences(missing=rows[:0], extra=rows[:0], changed=rows, changed_stored=logged)
+
+        if self._source.create_head_check(self._table, log.fetch_position())(cursor.position):
+            return  # Nothing has been written since the mirror's position, so the read was exact.
+        names = list(self._table.key_names)
+        query = f"FROM missing_keys ANTI JOIN suspects ON {self._format_key_match('missing_keys')}"
+        missing_keys = self._database.sql(query).to_arrow_table().rename_columns(names)
+        parts = itertools.chain(
+            replay_keys(missing_keys, self._table.arrow_schema.empty_table()),
+            (
+                part
+                for rows in coalesce_tables(read_mirror_rows())
+                for part in replay_keys(rows.select(names), rows)
+            ),
         )
-        rows = self._database.sql(query).to_arrow_table().rename_columns(list(self._table.key_names))
-        if not rows.num_rows:
-            return
-        rows, logged = find_wrong_logged_rows(self._source, self._table, rows, cursor, log, stall_timeout)
-        part = RowDifferences(missing=rows[:0], extra=rows[:0], changed=rows, changed_stored=logged)
-        insert_rows(self._database, "suspects", self._build_suspects(part))
+        self._create_latest(parts)
+        self._database.execute(
+            f"INSERT INTO suspects FROM latest ANTI JOIN suspects ON {self._format_key_match('latest')}"
+        )
 
     def _read_suspects(self, read_mirror_rows: ReadRows, is_first_read: bool) -> None:
-        """Set `suspects` to the rows that differ now and, after the first read, differed before."""
+        table = self._needed_rows.table
+        with closing(RowComparison(table)) as comparison, closing(RowComparison(table)) as omitted_rows:
+
+            def read_differences() -> Iterator[RowDifferences]:
+                for part in comparison.read_differences():
+                    if table.predicate:
+                        omitted_rows.add_stored_rows(part.extra)
+                    yield part
+
+            with self._source.open_table_reader(table) as reader:
+                thread_count = self._source.context.config.backfill_parallelism
+                collect_rows(reader, read_mirror_rows, comparison, thread_count)
+            self._create_latest(read_differences())
+            if table.predicate and self._source.updates_filtered_rows(table):
+                self._compare_filtered_rows(omitted_rows)
+        self._update_suspects(is_first_read)
+
+    def _compare_filtered_rows(self, omitted_rows: RowComparison) -> None:
+        """Add to `latest` the stored rows that fail the predicate, and have other values in the source."""
+        is_filtered = f"kind = 'extra' AND ({self._needed_rows.predicate_condition}) IS NOT TRUE"
+        predicates = build_key_predicates(self._table, self._database.table("latest").filter(is_filtered))
+        add_selected_rows(self._source, self._table, predicates, omitted_rows)
+        self._insert_latest(
+            replace(part, missing=part.missing[:0], extra=part.extra[:0])
+            for part in omitted_rows.read_differences()
+        )
+
+    def _create_latest(self, parts: Iterable[RowDifferences]) -> None:
         columns = [
             "kind VARCHAR",
             *define_columns(self._table.columns),
@@ -125,12 +190,14 @@ class MirrorCheck:
             *(f"d{index} BOOLEAN" for index in self._indexes),
         ]
         self._database.execute(f"CREATE OR REPLACE TABLE latest ({', '.join(columns)})")
-        with closing(RowComparison(self._needed_rows.table)) as comparison:
-            with self._source.open_table_reader(self._needed_rows.table) as reader:
-                thread_count = self._source.context.config.backfill_parallelism
-                collect_rows(reader, read_mirror_rows, comparison, thread_count)
-            parts = (rows for part in comparison.read_differences() for rows in self._build_suspects(part))
-            insert_rows(self._database, "latest", coalesce_tables(parts))
+        self._insert_latest(parts)
+
+    def _insert_latest(self, parts: Iterable[RowDifferences]) -> None:
+        tables = (rows for part in parts for rows in self._build_suspects(part))
+        insert_rows(self._database, "latest", coalesce_tables(tables))
+
+    def _update_suspects(self, is_first_read: bool) -> None:
+        """Set `suspects` to the rows that differ in `latest` and, after the first read, differed before."""
         earlier = "" if is_first_read else f"SEMI JOIN suspects ON {self._format_key_match('latest')}"
         self._database.execute(
             f"CREATE OR REPLACE TABLE suspects AS SELECT * FROM latest {earlier} "
@@ -166,13 +233,9 @@ class MirrorCheck:
                 f"w{i} AND (kind <> 'changed' OR NOT is_update OR v{i}::TEXT IS DISTINCT FROM m{i}::TEXT)"
                 for i in self._indexes
             ]
-        aggregates = [f"bool_or({condition})" for condition in conditions]
-        if not self._needed_rows.table.primary_key:
-            columns.append("weight BIGINT")
-            aggregates = [_COVERS_COUNT_SQL.format(self._names.index(WEIGHT_COLUMN.name))] * len(aggregates)
         self._database.execute(f"CREATE OR REPLACE TABLE writes ({', '.join(columns)})")
         insert_rows(self._database, "writes", coalesce_tables(self._list_writes(log)))
-        written = ", ".join(f"{aggregate} AS w{index}" for index, aggregate in enumerate(aggregates))
+        written = ", ".join(f"bool_or({item}) AS w{index}" for index, item in enumerate(conditions))
         keys = ", ".join(f"writes.c{index}" for index in self._key_indexes)
         # A write to one of these columns can make a whole row needed, or no longer needed.
         deciding = [f"w{self._names.index(name)}" for name in self._needed_rows.column_names]
@@ -195,12 +258,10 @@ class MirrorCheck:
         for changes in log:
             if changes.truncate:
                 self._database.execute("DELETE FROM suspects")
-            if not self._needed_rows.table.primary_key:
-                changes = Changes.from_rows(add_weights(changes.conform_to(self._needed_rows.table)))
             is_move = changes.operations == Operation.MOVE
             is_update = changes.operations == Operation.UPSERT
             is_kept = [is_update & changes.unchanged.get(name, False) for name in self._names]
-            values = [] if self._needed_rows.table.primary_key else [changes.rows[WEIGHT_COLUMN.name]]
+            values = []
             if self._compares_logged_values:
                 values = [
                     pa.array(is_update),

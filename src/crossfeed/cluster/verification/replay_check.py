@@ -2,6 +2,9 @@
 
 There a write does not correct a wrong value: the increment of a wrong counter is wrong too. A read of the
 source cannot show that, because it has another position than any logged row. A `RowReplay` has the same one.
+
+Every key is replayed. A wrong value can equal the source's during a read, and then change back before a
+checkpoint, so neither a read nor the log selects the keys that may be wrong.
 """
 
 import numpy as np
@@ -18,11 +21,20 @@ from crossfeed.storage.records import Cursor
 
 
 def find_wrong_logged_rows(
-    source: Source, table: TableSchema, keys: pa.Table, cursor: Cursor, log: LogCopy, stall_timeout: float
+    source: Source,
+    table: TableSchema,
+    keys: pa.Table,
+    mirror_rows: pa.Table,
+    cursor: Cursor,
+    log: LogCopy,
+    stall_timeout: float,
 ) -> tuple[pa.Table, pa.Table]:
-    """Return the source's rows and the log's rows, in one order, for the `keys` at which they differ."""
+    """Return the source's rows and the log's rows, in one order, for the `keys` at which they differ.
+
+    The log's rows are the `mirror_rows` of those keys, with the changes after `cursor`.
+    """
     with source.open_replay(table, keys) as replay:
-        end_sequence = log.wait_until(cursor, replay.try_reach, stall_timeout)
+        _, end_sequence = log.wait_until(cursor, replay.try_reach, stall_timeout)
         source_rows = Changes.from_rows(replay.build_rows()).conform_to(table).rows
     index = IndexedTable(table.arrow_schema)
     index.insert(source_rows, 1)
@@ -30,7 +42,7 @@ def find_wrong_logged_rows(
     def match_keys(rows: pa.Table) -> tuple[np.ndarray, np.ndarray]:
         return index.probe(table.primary_key, get_arrays(rows, table.primary_key), ANY_STATE)
 
-    logged = Changes.from_rows(table.arrow_schema.empty_table())
+    logged = Changes.from_rows(mirror_rows)
     for changes in log.read_changes(cursor, table.name, end_sequence):
         part = changes.conform_to(table)
         part = part.take(np.sort(match_keys(part.rows)[0]))

@@ -132,6 +132,9 @@ class MongoSource(Source[MongoConfig]):
             layout = _build_layouts(self.context, client, [table])[table.name]
             yield MongoChecksums(client, layout, DEFAULT_CHUNK_ROW_COUNT)
 
+    def updates_filtered_rows(self, table: TableSchema) -> bool:
+        return True
+
     def create_head_check(self, table: TableSchema, position: Position) -> Callable[[Position], bool]:
         with Client(self.context) as client:
             head = client.fetch_head()

@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from crossfeed.model.changes import Changes, decode_changes, encode_changes
 from crossfeed.model.errors import TransientError
+from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, TableSnapshot
 from crossfeed.sources.postgres.backfill import copy_rows
 from crossfeed.sources.postgres.catalog import Catalog
@@ -55,7 +56,37 @@ class ChangeSpool:
             yield decode_changes(rows.drop_columns(_XID_COLUMN)).take(np.flatnonzero(is_visible))
 
 
-class KeylessSnapshot(TableSnapshot):
+class SnapshotChecksums:
+    """Reads `table` in one transaction. `get_catalog` returns the catalog that the rows must agree with.
+
+    Attributes:
+        snapshot: That of the last transaction.
+        scope: The condition that selects the table's rows in it.
+    """
+
+    def __init__(self, pool: ConnectionPool, table: TableSchema, get_catalog: Callable[[], Catalog]) -> None:
+        self._pool = pool
+        self._table = table
+        self._get_catalog = get_catalog
+
+    def create_checksums(self) -> PostgresChecksums:
+        return PostgresChecksums(
+            self._pool, self._table, DEFAULT_CHUNK_ROW_COUNT, self._get_catalog, self._begin_transaction
+        )
+
+    @contextmanager
+    def _begin_transaction(self) -> Iterator[Connection]:
+        table, catalog = self._table, self._get_catalog()
+        with self._pool.acquire() as connection:
+            connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+            with lock_table(connection, catalog, table) as scope:
+                check_snapshot_files(connection, catalog, table.name)  # The snapshot precedes the lock.
+                self.snapshot, self.scope = fetch_snapshot(connection), scope
+                yield connection
+            connection.query("COMMIT")
+
+
+class KeylessSnapshot(SnapshotChecksums, TableSnapshot):
     """`spool` begins at the backfill's start. `get_catalog` returns the session's accepted catalog."""
 
     def __init__(
@@ -65,20 +96,13 @@ class KeylessSnapshot(TableSnapshot):
         get_catalog: Callable[[], Catalog],
         spool: ChangeSpool,
     ) -> None:
-        self._pool = pool
+        super().__init__(pool, decoder.table, get_catalog)
         self._decoder = decoder
-        self._get_catalog = get_catalog
         self._spool = spool
 
     def read_rows(self) -> Iterator[pa.Table]:
         with self._begin_transaction() as connection:
-            yield from copy_rows(connection, self._decoder, self._scope, LONG_TIMEOUT_SECONDS)
-
-    def create_checksums(self) -> PostgresChecksums:
-        table = self._decoder.table
-        return PostgresChecksums(
-            self._pool, table, DEFAULT_CHUNK_ROW_COUNT, self._get_catalog, self._begin_transaction
-        )
+            yield from copy_rows(connection, self._decoder, self.scope, LONG_TIMEOUT_SECONDS)
 
     def read_included_changes(self) -> Iterator[Changes]:
         with self._pool.acquire() as connection:
@@ -86,16 +110,5 @@ class KeylessSnapshot(TableSnapshot):
         while self._spool.lsn < high_lsn:
             if self._pool.cancelled.wait(_POLL_INTERVAL_SECONDS):
                 raise TransientError(f"{self._decoder.label}: the session is closed")
-        for changes in self._spool.read_visible_changes(self._snapshot):
+        for changes in self._spool.read_visible_changes(self.snapshot):
             yield changes.select_columns(self._decoder.table.arrow_schema.names)
-
-    @contextmanager
-    def _begin_transaction(self) -> Iterator[Connection]:
-        table, catalog = self._decoder.table, self._get_catalog()
-        with self._pool.acquire() as connection:
-            connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
-            with lock_table(connection, catalog, table) as scope:
-                check_snapshot_files(connection, catalog, table.name)  # The snapshot precedes the lock.
-                self._snapshot, self._scope = fetch_snapshot(connection), scope
-                yield connection
-            connection.query("COMMIT")

@@ -17,6 +17,7 @@ from crossfeed.sources.postgres.deferred_tables import DeferredTables
 from crossfeed.sources.postgres.held_snapshots import HistoryLimits
 from crossfeed.sources.postgres.hosts import list_server_urls
 from crossfeed.sources.postgres.kernels import compile_kernels
+from crossfeed.sources.postgres.keyless_replay import KeylessReplay
 from crossfeed.sources.postgres.names import get_object_name
 from crossfeed.sources.postgres.prerequisites import check_prerequisites, list_warnings
 from crossfeed.sources.postgres.profile import profile_table
@@ -84,6 +85,17 @@ class PostgresSource(Source[PostgresConfig]):
     def open_table_reader(self, table: TableSchema) -> Iterator[PostgresChecksums]:
         with closing(ConnectionPool(self.context)) as pool:
             yield PostgresChecksums(pool, table, DEFAULT_CHUNK_ROW_COUNT)
+
+    @contextmanager
+    def open_snapshot_replay(self, table: TableSchema) -> Iterator[KeylessReplay]:
+        with closing(ConnectionPool(self.context)) as pool, closing(KeylessReplay(pool, table)) as replay:
+            yield replay
+
+    def updates_filtered_rows(self, table: TableSchema) -> bool:
+        """A publication has a row filter only if the table's updates log whole rows."""
+        with self._connect() as connection:
+            catalog = fetch_catalog(connection, [table.name]).catalog
+        return catalog.get_filter(table.name).condition == "true"
 
     def create_head_check(self, table: TableSchema, position: Position) -> Callable[[Position], bool]:
         with self._connect() as connection:
