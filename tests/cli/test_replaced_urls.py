@@ -6,7 +6,7 @@ import stat
 import pytest
 
 from crossfeed.testbed.proxy import Proxy
-from crossfeed.testbed.servers import PostgresServer
+from crossfeed.testbed.servers import PostgresServer, ValkeyServer
 from tests.cli.support import execute_sql, list_replication_objects, run_command, write_config
 from tests.rebuild.support import ObservedPipeline
 
@@ -118,3 +118,16 @@ def test_previous_url_gets_only_its_own_password(tmp_path, create_database, old_
             password_file.write_text(f"*:{old_server.port}:*:capture:{new_password}\n")
         pipeline.wait_for(lambda: not list_replication_objects(old_server.url))
     execute_sql(new_url, "DROP OWNED BY capture")
+
+
+def test_slot_is_released_after_the_source_gets_another_type(tmp_path, old_server):
+    with create_pipeline(tmp_path, old_server.url) as pipeline:
+        wait_for_sum(pipeline, 7)
+    with ValkeyServer(tmp_path / "valkey", {"repl-diskless-sync-delay": 0}) as server:
+        path = write_url(tmp_path, server.url)
+        table = 'key_pattern = "o:{id}"\ncolumns = { id = "INTEGER", a = "VARCHAR" }\n'
+        path.write_text(
+            path.read_text().replace('"postgres"', '"valkey"') + "[sources.east.tables.orders]\n" + table
+        )
+        with pipeline:
+            pipeline.wait_for(lambda: not list_replication_objects(old_server.url))
