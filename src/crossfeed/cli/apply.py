@@ -7,6 +7,7 @@ from contextlib import suppress
 from crossfeed.cluster.apply import record_refusal
 from crossfeed.cluster.catalog import check_config
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, LEASE_DURATION
+from crossfeed.cluster.settings_check import fetch_differences
 from crossfeed.config.definitions import describe_changes, extract_definitions
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
@@ -19,9 +20,14 @@ from crossfeed.storage.records import read_catalog
 _ORIGIN = "`crossfeed apply`"
 _POLL_INTERVAL = 0.1
 _COORDINATOR_TIMEOUT = 3 * LEASE_DURATION
+_MIN_REPORT_TIMEOUT = 30.0
+_RELOAD_TIMEOUT = 3.0
+"""The children of `crossfeed run` get its file in the background, usually within 0.4 s."""
 
 
-def apply_config(config: Config, is_dry_run: bool, timeout_seconds: float) -> None:
+def apply_config(
+    config: Config, is_dry_run: bool, timeout_seconds: float, skips_settings: bool = False
+) -> None:
     storage = open_existing_storage(config)
     if storage is None:
         raise CrossfeedError(
@@ -42,9 +48,30 @@ def apply_config(config: Config, is_dry_run: bool, timeout_seconds: float) -> No
         check_config(config, storage)
     store_request(storage.metadata, request)
     if revision := _wait_for_revision(storage.metadata, request.request_id, timeout_seconds):
-        print(f"Revision {revision} is applied. `crossfeed status` shows the progress of new builds.")
+        print(
+            f"Revision {revision} is applied. `crossfeed status` shows the progress of new builds.",
+            flush=True,
+        )
+        if not skips_settings:
+            _check_settings(config, storage.metadata, max(timeout_seconds, _MIN_REPORT_TIMEOUT))
     else:
         print("No coordinator is running. The request is stored, and the next one to start applies it.")
+        print("Users, URLs and other settings were not compared with the nodes'.")
+
+
+def _check_settings(config: Config, metadata: MetadataStore, timeout_seconds: float) -> None:
+    """Raise unless the running nodes use the users, secrets and other settings of `config`."""
+    differences = fetch_differences(config, metadata, timeout_seconds)
+    deadline = time.monotonic() + _RELOAD_TIMEOUT
+    while differences and time.monotonic() < deadline:
+        differences = fetch_differences(config, metadata, timeout_seconds)
+    if differences:
+        raise CrossfeedError(
+            "\n  ".join(["these settings are not applied:", *differences]),
+            "A node takes them from its own file. Its environment cannot change, so write a secret that "
+            "rotates as ${file:PATH}. If the files differ on purpose, pass --definitions-only.",
+        )
+    print("The running nodes use this file's users, URLs and other settings.")
 
 
 def _wait_for_revision(metadata: MetadataStore, request_id: str, timeout_seconds: float) -> int | None:

@@ -62,12 +62,18 @@ def apply_definitions(
     timeout_seconds: Annotated[
         float, typer.Option("--timeout", min=1, metavar="SECONDS", help="How long to wait for the outcome.")
     ] = 300,
+    skips_settings: Annotated[
+        bool,
+        typer.Option(
+            "--definitions-only", help="Do not compare users, URLs and other settings with the nodes'."
+        ),
+    ] = False,
 ) -> None:
-    """Make the file's sources and views those of the whole pipeline."""
+    """Make the file's sources and views those of the whole pipeline. Fail if the nodes' settings differ."""
     config = _load_config(config_path)
     from crossfeed.cli.apply import apply_config
 
-    apply_config(config, is_dry_run, timeout_seconds)
+    apply_config(config, is_dry_run, timeout_seconds, skips_settings)
 
 
 def show_status(

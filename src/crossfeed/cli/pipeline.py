@@ -9,6 +9,7 @@ import threading
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
 from enum import StrEnum
+from functools import partial
 from typing import TYPE_CHECKING, Annotated, NoReturn
 
 import typer
@@ -50,7 +51,7 @@ def run_pipeline(
         int, typer.Option(min=0, max=4096, help="Shard the views' rows over this many query nodes.")
     ] = 0,
 ) -> None:
-    """Run every role on this machine, and resume from storage. SIGHUP reloads the sources and views."""
+    """Run every role on this machine, and resume from storage. SIGHUP reloads sources, views and users."""
     signal.signal(signal.SIGHUP, signal.SIG_IGN)  # The file has yet to be read.
     with speed_up_imports():
         from crossfeed.cluster.reload import ConfigWatcher
@@ -144,12 +145,13 @@ def run_node(
         from crossfeed.cluster.network import Network
         from crossfeed.cluster.node import Node, retry_transient_errors
         from crossfeed.cluster.reload import ConfigWatcher
+        from crossfeed.cluster.settings_check import build_settings_report
         from crossfeed.columnar.arena import set_arena_directory
         from crossfeed.migration import runner as migration
         from crossfeed.sources.rate_limit import share_query_budgets
         from crossfeed.storage.pipeline_guard import PipelineGuard
 
-    watcher = ConfigWatcher(config_path)
+    watcher = ConfigWatcher(config_path, role, source, shard)
     config = watcher.config
     process_name = f"capture:{source}:{shard}" if role is Role.CAPTURE else role
     configure_logging(process_name, config.monitoring.log_format)
@@ -180,7 +182,17 @@ def run_node(
         )
         network = Network(config.cluster, storage.pipeline_id)
         tasks = [
-            run_role(Node(config, storage, network, address, advertise, clock)),
+            run_role(
+                Node(
+                    config,
+                    storage,
+                    network,
+                    address,
+                    advertise,
+                    clock,
+                    partial(build_settings_report, watcher),
+                )
+            ),
             PipelineGuard(storage).raise_on_replacement(_REPLACEMENT_CHECK_INTERVAL * config.polling_scale),
         ]
         finished, _ = await asyncio.wait(
@@ -222,7 +234,7 @@ def _load_role(
         case Role.GATEWAY:
             from crossfeed.serving.role import run_gateway
 
-            return lambda node: run_gateway(node, shard_count > 0)
+            return lambda node: run_gateway(node, watcher, shard_count > 0)
         case Role.QUERY:
             from crossfeed.serving.role import run_query_node
 

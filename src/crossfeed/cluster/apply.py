@@ -88,7 +88,10 @@ class SupervisorConfig:
             request = DefinitionRequest(extract_definitions(config), origin)
             self._known_request_ids.add(request.request_id)
             self._watcher.adopt_file(config)
-            store_request(storage.metadata, request)
+            applied = read_catalog(storage.metadata).applied
+            is_unchanged = applied is not None and applied.definitions == request.definitions
+            if not (is_unchanged and self._watcher.compare_with_file()[0]):  # It would only rebuild `*`.
+                store_request(storage.metadata, request)
 
     def _follow_requests(self, metadata: MetadataStore) -> None:
         """Read the file's secrets again for each `crossfeed apply`."""

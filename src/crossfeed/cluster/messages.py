@@ -183,6 +183,29 @@ class ClockRead(_Message, frozen=True):
     unix_time: float
 
 
+class ReportSettings(_Message, frozen=True):
+    """Asks a node to read its file again, on behalf of `crossfeed apply`. See `settings_check`."""
+
+    public_key: bytes
+
+
+class SettingsReport(_Message, frozen=True):
+    """The settings that a node uses.
+
+    Attributes:
+        has_users: Whether `fingerprints` covers the gateway's users, of which there may be none.
+        restart_keys: The settings that differ in the node's own file, and cannot change while it runs.
+        file_error: Why that file cannot be loaded.
+    """
+
+    node_name: str
+    public_key: bytes
+    fingerprints: dict[str, bytes]
+    has_users: bool
+    restart_keys: list[str]
+    file_error: str
+
+
 class GatewayReport(_Message, frozen=True):
     """By build, the oldest manifest sequence number whose objects the gateway may still read.
 
@@ -474,6 +497,8 @@ Message = (
     | HeadRead
     | ReadClock
     | ClockRead
+    | ReportSettings
+    | SettingsReport
     | GatewayReport
     | ServedReport
     | ViewReport

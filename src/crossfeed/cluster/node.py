@@ -14,7 +14,14 @@ from crossfeed.cluster.clock import CoordinatorClock
 from crossfeed.cluster.connection import Connection, Handler
 from crossfeed.cluster.health import measure_delay
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, report_partition
-from crossfeed.cluster.messages import ClockRead, LeaseOverdue, Message, ReadClock
+from crossfeed.cluster.messages import (
+    ClockRead,
+    LeaseOverdue,
+    Message,
+    ReadClock,
+    ReportSettings,
+    SettingsReport,
+)
 from crossfeed.cluster.network import MAX_HANDSHAKE_TIMEOUT, Network
 from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address
@@ -42,6 +49,15 @@ class Node:
     listen_address: Address
     advertised_host: str | None = None
     clock: CoordinatorClock = field(default_factory=CoordinatorClock)
+    report_settings: Callable[[ReportSettings], SettingsReport] | None = None
+
+    async def answer_settings_request(
+        self, connection: Connection, message: Message, payload: bytes
+    ) -> Message | None:
+        """A message handler that ignores all other messages."""
+        if isinstance(message, ReportSettings) and self.report_settings:
+            return await asyncio.to_thread(self.report_settings, message)
+        return None
 
     def measure_delay(self) -> float:
         """Probe the host of a role that keeps nothing on its disk."""
@@ -195,6 +211,8 @@ class CoordinatorLink:
         if isinstance(message, LeaseOverdue):
             self._next_poll_at = 0.0
             return None
+        if isinstance(message, ReportSettings):
+            return await self._node.answer_settings_request(connection, message, payload)
         return await self._handler(connection, message, payload)
 
     async def _read_lease(self) -> None:

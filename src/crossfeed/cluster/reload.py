@@ -1,7 +1,7 @@
 """The configuration of a running process: its own file, merged with the pipeline's applied definitions.
 
-A node that runs on its own reads the file again on SIGHUP, and for its secrets after each apply. The
-children of `crossfeed run` never read it: they get each file that the supervisor has accepted on their
+A node that runs on its own reads the file again on SIGHUP, and for secrets and users at each apply. The
+children of `crossfeed run` never adopt it: they get each file that the supervisor has accepted on their
 standard input. So one that is restarted is not affected by a file that has been edited since.
 """
 
@@ -10,6 +10,7 @@ import os
 import pickle
 import queue
 import signal
+import socket
 import sys
 import threading
 from collections.abc import Callable
@@ -19,6 +20,7 @@ from typing import Any
 from crossfeed.config.definitions import Definitions, extract_definitions, merge_definitions
 from crossfeed.config.loader import load_config
 from crossfeed.config.pipeline import Config
+from crossfeed.config.settings import is_used_by_role, list_settings, needs_restart
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.storage.definition_records import AppliedDefinitions, UnknownOutcomeError
 
@@ -40,9 +42,14 @@ class ConfigWatcher:
         handle_change: Is called with each new `config`.
     """
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, role: str = "supervisor", source_name: str = "", shard: int = 0) -> None:
         self.path = path
         self._is_supervised = bool(os.environ.get(SUPERVISED_VARIABLE))
+        # The children of `crossfeed run` have one file, so each stands for those that are restarting.
+        self._scope = ("supervisor" if self._is_supervised else role, source_name, shard)
+        shard_name = f" of {source_name} shard {shard}" if source_name else ""
+        node_name = f"the {role}{shard_name} on {socket.gethostname()}"
+        self.node_name = "`crossfeed run`" if self._is_supervised else node_name
         self.handle_change: Callable[[Config], None] = lambda config: None
         self._may_start = threading.Event()
         self._lock = threading.RLock()
@@ -76,36 +83,69 @@ class ConfigWatcher:
                     trace = None if isinstance(error, CrossfeedError) else error
                     _logger.error("the configuration was not reloaded: %s", error, exc_info=trace)
                 else:
-                    _logger.info("the configuration has been reloaded")
+                    if restart_keys := self.compare_with_file()[0]:
+                        _logger.error(
+                            "the configuration was not reloaded in full, because this needs a restart: %s",
+                            ", ".join(restart_keys),
+                        )
+                    else:
+                        _logger.info("the configuration has been reloaded")
 
         threading.Thread(target=handle_signals, daemon=True).start()
 
-    def load_file(self) -> Config:
-        """Return the file's current contents. Raises `ConfigError` unless this process can adopt them."""
-        config = load_config(self.path)
-        for name, section in config:
-            if name not in _RELOADABLE_SECTIONS and section != getattr(self.file_config, name):
-                raise ConfigError(
-                    f"{self.path}: [{name}] has changed, and only [sources] and [views] can change while "
-                    "running",
-                    "Undo that change, or restart Crossfeed.",
-                )
-        return config
+    def uses_setting(self, key: str) -> bool:
+        return is_used_by_role(key, *self._scope)
 
-    def load_secrets(self, definitions: Definitions) -> Config:
-        """Return `file_config` with the file's current secrets, and any others that `definitions` need."""
+    def compare_with_file(self) -> tuple[list[str], str]:
+        """Return the keys that differ in the file and need a restart, and why it cannot be loaded, if so."""
+        try:
+            loaded, running = list_settings(load_config(self.path)), list_settings(self.file_config)
+        except ConfigError as error:
+            return [], error.message
+        keys = [key for key in running | loaded if running.get(key) != loaded.get(key)]
+        return [key for key in keys if needs_restart(key) and self.uses_setting(key)], ""
+
+    def load_file(self) -> Config:
+        """Return `file_config` with the file's current sources, views and users."""
+        loaded = load_config(self.path)
+        if loaded.storage.url != self.file_config.storage.url:
+            raise ConfigError(
+                f"{self.path}: storage.url has changed, so the file may belong to another pipeline",
+                "Undo that change, or restart Crossfeed.",
+            )
+        return self._replace_sections(loaded, {name: getattr(loaded, name) for name in _RELOADABLE_SECTIONS})
+
+    def reload_secrets(self) -> None:
+        """Adopt the file's current secrets and users."""
+        with self._lock:
+            config = self.load_secrets(self._applied.definitions if self._applied else None)
+            if config != self.file_config:
+                self.adopt_file(config)
+
+    def subscribe(self, handle_change: Callable[[Config], None]) -> None:
+        """Call `handle_change` now, and with each new `config`."""
+        with self._lock:
+            self.handle_change = handle_change
+            handle_change(self.config)
+
+    def _replace_sections(self, loaded: Config, sections: dict[str, Any]) -> Config:
+        gateway = self.file_config.gateway.model_copy(update={"users": loaded.gateway.users})
+        return self.file_config.model_copy(update=sections | {"gateway": gateway})
+
+    def load_secrets(self, definitions: Definitions | None) -> Config:
+        """Return `file_config` with the file's secrets and users, and any others that `definitions` need."""
         if self._is_supervised:
             return self.file_config
         try:
             loaded = load_config(self.path)
         except ConfigError as error:
-            _logger.warning("this node keeps the sources' previous URLs: %s", error)
+            _logger.warning("this node keeps its previous URLs and users: %s", error)
             return self.file_config
         sections = {name: getattr(loaded, name) for name in _RELOADABLE_SECTIONS}
         self.file_definitions = extract_definitions(loaded)
         if self.file_definitions != definitions:
             sections = {name: getattr(self.file_config, name) | value for name, value in sections.items()}
-        return self.file_config.model_copy(update=sections)
+        return self._replace_sections(loaded, sections)
 
     def adopt_file(self, file_config: Config) -> None:
         with self._lock:

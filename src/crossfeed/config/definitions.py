@@ -39,7 +39,7 @@ class Definitions(msgspec.Struct, frozen=True):
         return hashlib.sha256(msgspec.msgpack.encode(self)).hexdigest()[:16]
 
 
-def _list_secret_fields(section: Section) -> set[str]:
+def list_secret_fields(section: Section) -> set[str]:
     return {name for name, field in type(section).model_fields.items() if not field.repr}
 
 
@@ -48,10 +48,10 @@ def extract_definitions(config: Config) -> Definitions:
         return section.model_dump(mode="json", exclude=excluded, exclude_defaults=True)
 
     return Definitions(
-        {name: dump_section(source, _list_secret_fields(source)) for name, source in config.sources.items()},
+        {name: dump_section(source, list_secret_fields(source)) for name, source in config.sources.items()},
         {name: len(source.urls) for name, source in config.sources.items()},
         {
-            name: dump_section(view, view.export and {"export": _list_secret_fields(view.export)})
+            name: dump_section(view, view.export and {"export": list_secret_fields(view.export)})
             for name, view in config.views.items()
         },
         tuple(name for name, export in config.exports.items() if export.options != config.storage.options),
@@ -70,7 +70,7 @@ def merge_definitions(config: Config, definitions: Definitions) -> Config:
     for name, settings in definitions.sources.items():
         secret_fields: dict[str, Any] = {"urls": []}
         if (source := config.sources.get(name)) and source.type == settings["type"]:
-            secret_fields = {field: getattr(source, field) for field in _list_secret_fields(source)}
+            secret_fields = {field: getattr(source, field) for field in list_secret_fields(source)}
         shard_count = definitions.shard_counts[name]
         urls = (secret_fields["urls"] + [UNKNOWN_URL] * shard_count)[:shard_count]
         sources[name] = source_adapter.validate_python(settings | secret_fields | {"urls": urls})

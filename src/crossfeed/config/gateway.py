@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import Literal, Self
 
-from pydantic import ByteSize, Field, SecretStr, model_validator
+from pydantic import ByteSize, Field, SecretStr, field_validator, model_validator
 
 from crossfeed.config.base import Section
 
@@ -16,6 +16,17 @@ class UserConfig(Section):
     password: SecretStr = Field(min_length=1)
     views: list[str] | None = None
     dialect: Dialect | None = None
+
+    @field_validator("password")
+    @classmethod
+    def check_characters(cls, password: SecretStr) -> SecretStr:
+        from scramp.core import ScramException, saslprep  # Most roles never need it.
+
+        try:
+            saslprep(password.get_secret_value())
+        except ScramException:
+            raise ValueError("has a character that SCRAM forbids") from None
+        return password
 
 
 class GatewayConfig(Section):

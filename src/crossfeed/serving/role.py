@@ -10,6 +10,7 @@ from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.messages import GatewayReport, HeadRead, Message, ReadHead, ViewReport
 from crossfeed.cluster.network import describe_bind_error
 from crossfeed.cluster.node import CoordinatorLink, Node, retry_transient_errors
+from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
 from crossfeed.serving.sharding.client import QueryNodeClient
@@ -24,16 +25,18 @@ from crossfeed.serving.store.version_ceilings import CeilingWriter
 from crossfeed.serving.store.view_state import SnapshotScope
 from crossfeed.serving.warmup import compile_serving_kernels
 from crossfeed.serving.wire.server import check_listen_address, serve_clients
+from crossfeed.storage.definition_records import REQUEST_FENCE_KEY
 from crossfeed.storage.file_lock import acquire_file_lock
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.records import read_view_snapshot
 
 _PIN_CHECK_INTERVAL = 1.0
+_REQUEST_POLL_INTERVAL = 1.0
 _RESTART_CHECK_INTERVAL = 5.0
 _STATUS_REPORT_INTERVAL = 0.25
 
 
-async def run_gateway(node: Node, is_sharded: bool) -> None:
+async def run_gateway(node: Node, watcher: ConfigWatcher, is_sharded: bool) -> None:
     """Serve SQL clients, from the query nodes if `is_sharded`, and otherwise from a copy of all rows."""
     config, address, metadata = node.config, node.listen_address, node.storage.metadata
     check_listen_address(config.gateway, address.host)
@@ -58,6 +61,7 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
             client.run(),
             _serve_views(
                 node,
+                watcher,
                 create_context,
                 views.receive_report,
                 lambda: GatewayReport({}),
@@ -90,6 +94,7 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
         follower.poll_committed_records(metadata),
         _serve_views(
             node,
+            watcher,
             partial(create_context, None if is_exclusive else confirm_version),
             follower.receive_report,
             build_report,
@@ -120,6 +125,7 @@ def _open_database(node: Node, locked_name: str) -> QueryDatabase:
 
 def _serve_views(
     node: Node,
+    watcher: ConfigWatcher,
     create_context: Callable[..., ReaderContext],
     receive_report: Callable[[ViewReport], None],
     build_report: Callable[[], GatewayReport],
@@ -152,9 +158,20 @@ def _serve_views(
             for server in context.analyzers.list_servers():
                 await asyncio.to_thread(server.restart_if_ended)
 
+    async def follow_requests() -> None:
+        """Read the users again after each apply, also without a connection to a coordinator."""
+        last_entry = None
+        while True:
+            with suppress(TransientError):
+                entry = await asyncio.to_thread(node.storage.metadata.get, REQUEST_FENCE_KEY)
+                if entry != last_entry:
+                    last_entry = entry
+                    await asyncio.to_thread(watcher.reload_secrets)
+            await asyncio.sleep(_REQUEST_POLL_INTERVAL)
+
     async def accept_clients() -> None:
         try:
-            await serve_clients(context, *node.listen_address)
+            await serve_clients(context, *node.listen_address, watcher.subscribe)
         except OSError as error:
             raise describe_bind_error(node.listen_address, error) from None
 
@@ -171,5 +188,6 @@ def _serve_views(
         report_pins(),
         report_served_views(),
         restart_servers(),
+        follow_requests(),
         accept_clients(),
     )

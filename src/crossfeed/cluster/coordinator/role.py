@@ -36,6 +36,7 @@ from crossfeed.cluster.messages import (
 )
 from crossfeed.cluster.node import Node
 from crossfeed.cluster.reload import ConfigWatcher
+from crossfeed.cluster.settings_check import relay_settings_requests
 from crossfeed.cluster.upgrades import request_upgrade_repairs
 from crossfeed.cluster.view_relay import ViewRelay
 from crossfeed.model.addresses import Address
@@ -247,6 +248,7 @@ async def run_coordinator(
         elif isinstance(message, ReadHead):
             return await membership.relay_head_request(message)
         elif isinstance(message, ReadClock):
+            connections.add(connection)  # A standby sends nothing else.
             return ClockRead(membership.get_time())
         elif isinstance(message, ReadViews):
             return await view_relay.read_views(message)
@@ -284,6 +286,9 @@ async def run_coordinator(
         )
         standby_task.cancel()
         lease_reporter = asyncio.create_task(report_overdue_lease(lease))
+        settings_relay = asyncio.create_task(
+            relay_settings_requests(node.storage.metadata, watcher, connections)
+        )
         try:
             arguments = (node.storage.metadata, COORDINATOR_FENCE_KEY, lease.epoch)
             metadata = await asyncio.to_thread(FencedMetadataStore.acquire, *arguments)
@@ -305,6 +310,7 @@ async def run_coordinator(
             raise _get_first_error(errors) from None
         membership = metadata = None
         lease_reporter.cancel()
+        settings_relay.cancel()
         lease.abandon()
         while connections:
             connections.pop().close()

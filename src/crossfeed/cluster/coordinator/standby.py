@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.messages import ClockRead, ReadClock
-from crossfeed.cluster.node import CLOCK_SAMPLE_INTERVAL, Node, ignore_message, wait_for_event
+from crossfeed.cluster.node import CLOCK_SAMPLE_INTERVAL, Node, wait_for_event
 from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.manifest import Manifest, read_manifest
@@ -53,7 +53,9 @@ class Standby:
         while True:
             if (holder := self._holder) and holder.address:
                 try:
-                    connection = await self._node.network.connect(holder.address, ignore_message)
+                    connection = await self._node.network.connect(
+                        holder.address, self._node.answer_settings_request
+                    )
                 except CrossfeedError as error:
                     if (
                         isinstance(error.__cause__, ConnectionRefusedError)

@@ -14,9 +14,11 @@ import select
 import socket
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from crossfeed.config.gateway import GatewayConfig
+from crossfeed.config.gateway import GatewayConfig, UserConfig
+from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.context import ReaderContext
@@ -24,7 +26,7 @@ from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
 from crossfeed.serving.watchdog import watch_queries
 from crossfeed.serving.wire.protocol import ClientSocket
 from crossfeed.serving.wire.session import Session
-from crossfeed.serving.wire.startup import Authenticator, CancelRequest, is_loopback_address
+from crossfeed.serving.wire.startup import Authenticator, CancelRequest, Login, is_loopback_address
 
 _STARTUP_TIMEOUT_SECONDS = 10.0
 # Connections beyond max_connections that may be in start-up, so that cancel requests still get through.
@@ -34,13 +36,17 @@ _DISCONNECTION_POLL_INTERVAL = 0.5
 _logger = logging.getLogger(__name__)
 
 
-def check_listen_address(config: GatewayConfig, host: str) -> None:
-    """Raise ConfigError if `host` does not resolve, or would expose the views without a password or TLS."""
+def _is_loopback_host(host: str) -> bool:
     try:
         addresses = socket.getaddrinfo(host or None, 0, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
     except (socket.gaierror, UnicodeError) as error:
         raise ConfigError(f"cannot resolve the listen address {host!r}: {error}") from None
-    if all(is_loopback_address(str(address[4][0])) for address in addresses):
+    return all(is_loopback_address(str(address[4][0])) for address in addresses)
+
+
+def check_listen_address(config: GatewayConfig, host: str) -> None:
+    """Raise ConfigError if `host` does not resolve, or would expose the views without a password or TLS."""
+    if _is_loopback_host(host):
         return
     if not config.users:
         raise ConfigError(
@@ -54,13 +60,19 @@ def check_listen_address(config: GatewayConfig, host: str) -> None:
         )
 
 
-async def serve_clients(context: ReaderContext, host: str, port: int) -> None:
+async def serve_clients(
+    context: ReaderContext,
+    host: str,
+    port: int,
+    subscribe: Callable[[Callable[[Config], None]], None] = lambda handler: None,
+) -> None:
     """Serve until cancelled. On return, no session uses the database any more.
 
-    Raises OSError if the address cannot be bound.
+    `subscribe` registers a handler of new configurations. Raises OSError if the address cannot be bound.
     """
     check_listen_address(context.config, host)
-    server = _Server(context)
+    server = _Server(context, allows_anonymous=_is_loopback_host(host))
+    subscribe(lambda config: server.set_users(config.gateway.users))
     with contextlib.ExitStack() as stack:
         listeners = list(map(stack.enter_context, _open_listeners(host, port)))
         stack.callback(context.analyzers.stop_servers)
@@ -94,12 +106,19 @@ def _open_listeners(host: str, port: int) -> list[socket.socket]:
 class _Connection:
     client: ClientSocket
     cancellation: Cancellation = field(default_factory=Cancellation)
+    login: Login | None = None
+
+    def terminate(self, error: FatalSqlError) -> None:
+        self.cancellation.cancel_statement(error)
+        with contextlib.suppress(OSError):
+            # SSLSocket.shutdown would switch the session's thread to plaintext.
+            socket.socket.shutdown(self.client.socket, socket.SHUT_RDWR)
 
 
 class _Server:
-    def __init__(self, context: ReaderContext) -> None:
+    def __init__(self, context: ReaderContext, allows_anonymous: bool) -> None:
         self._context = context
-        self._authenticator = Authenticator(context.config)
+        self._authenticator = Authenticator(context.config, allows_anonymous)
         self._max_session_count = context.config.max_connections
         self._session_slots = threading.Semaphore(self._max_session_count)
         self._connections: dict[bytes, _Connection] = {}
@@ -134,14 +153,20 @@ class _Server:
                 connection.cancellation.cancel_statement(error)
         return [connection.cancellation for connection in connections]
 
+    def set_users(self, users: dict[str, UserConfig]) -> None:
+        """Also end each session whose user has lost a right. Any thread may call this."""
+        self._context.config = self._context.config.model_copy(update={"users": users})
+        self._authenticator.set_users(users)
+        for connection in list(self._connections.values()):
+            if (login := connection.login) and self._authenticator.is_revoked(login):
+                _logger.info("ending a session of user %r, whose rights have changed", login.user_name)
+                connection.terminate(_build_revocation_error(login))
+
     async def close_connections(self) -> None:
         error = FatalSqlError(SqlState.ADMIN_SHUTDOWN, "the gateway is shutting down")
         while connections := list(self._connections.values()):
             for connection in connections:
-                connection.cancellation.cancel_statement(error)
-                with contextlib.suppress(OSError):
-                    # SSLSocket.shutdown would switch the session's thread to plaintext.
-                    socket.socket.shutdown(connection.client.socket, socket.SHUT_RDWR)
+                connection.terminate(error)
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     def _serve_connection(self, key: bytes) -> None:
@@ -169,6 +194,9 @@ class _Server:
                 error = SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request")
                 target.cancellation.cancel_statement(error)
             return
+        connection.login = request
+        if self._authenticator.is_revoked(request):  # `set_users` may have run during the login.
+            raise _build_revocation_error(request)
         if not self._session_slots.acquire(blocking=False):
             raise FatalSqlError(
                 SqlState.TOO_MANY_CONNECTIONS,
@@ -180,6 +208,10 @@ class _Server:
             Session(client, self._context, request, connection.cancellation, key).serve_messages()
         finally:
             self._session_slots.release()
+
+
+def _build_revocation_error(login: Login) -> FatalSqlError:
+    return FatalSqlError(SqlState.ADMIN_SHUTDOWN, f'the rights of user "{login.user_name}" have changed')
 
 
 def _has_disconnected(client: ClientSocket) -> bool:

@@ -4,11 +4,13 @@ import hmac
 import ipaddress
 import secrets
 import ssl
+from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from scramp import ScramException, ScramMechanism
 
-from crossfeed.config.gateway import GatewayConfig
+from crossfeed.config.gateway import GatewayConfig, UserConfig
 from crossfeed.model.errors import ConfigError
 from crossfeed.serving.errors import FatalSqlError, SqlState
 from crossfeed.serving.wire.protocol import (
@@ -33,6 +35,7 @@ class Login:
     user_name: str
     view_names: frozenset[str] | None
     parameters: dict[str, str]
+    is_anonymous: bool = False
 
     def can_read(self, view_name: str) -> bool:
         return self.view_names is None or view_name in self.view_names
@@ -45,25 +48,27 @@ class CancelRequest:
     key: bytes
 
 
+class _Account(NamedTuple):
+    user: UserConfig
+    verifier: tuple[bytes, bytes, bytes, int]
+
+
 def is_loopback_address(address: str) -> bool:
     return ipaddress.ip_address(address).is_loopback
 
 
 class Authenticator:
-    """Takes connections through the protocol's start-up phase."""
+    """Takes connections through the protocol's start-up phase.
 
-    def __init__(self, config: GatewayConfig) -> None:
-        self._users = config.users
+    Unless it `allows_anonymous`, nobody can log in while there are no users.
+    """
+
+    def __init__(self, config: GatewayConfig, allows_anonymous: bool = True) -> None:
+        self._allows_anonymous = allows_anonymous
         self._mechanism = ScramMechanism()
         self._salt_key = secrets.token_bytes()
-        self._verifiers = {}
-        for name, user in config.users.items():
-            try:
-                self._verifiers[name] = self._mechanism.make_auth_info(user.password.get_secret_value())
-            except ScramException:
-                raise ConfigError(
-                    f"gateway.users.{name}.password has a character that SCRAM forbids"
-                ) from None
+        self._accounts: dict[str, _Account] = {}
+        self.set_users(config.users)
         self._tls_context: ssl.SSLContext | None = None
         self._channel_binding: tuple[str, str] | None = None
         if config.tls_certificate_file:
@@ -72,7 +77,7 @@ class Authenticator:
             try:
                 self._tls_context.load_cert_chain(config.tls_certificate_file, config.tls_key_file, "")
                 self._channel_binding = ("tls-server-end-point", config.tls_certificate_file.read_text())
-                self._mechanism.make_server(self._verifiers.get, self._channel_binding)
+                self._mechanism.make_server(lambda _: None, self._channel_binding)
             except ScramException:
                 # RFC 5929 defines no binding for a signature without a hash function, such as Ed25519.
                 self._channel_binding = None
@@ -81,6 +86,24 @@ class Authenticator:
                     f"cannot load {config.tls_certificate_file} and {config.tls_key_file}: {error}",
                     "gateway.tls_certificate_file and gateway.tls_key_file name unencrypted PEM files",
                 ) from None
+
+    def set_users(self, users: Mapping[str, UserConfig]) -> None:
+        def create_account(name: str, user: UserConfig) -> _Account:
+            if (known := self._accounts.get(name)) and known.user == user:
+                return known
+            return _Account(user, self._mechanism.make_auth_info(user.password.get_secret_value()))
+
+        self._accounts = {name: create_account(name, user) for name, user in users.items()}
+
+    def is_revoked(self, login: Login) -> bool:
+        """Return whether `login` has a right that a new one would lack. A new password revokes none."""
+        accounts = self._accounts
+        if login.is_anonymous:
+            return bool(accounts)
+        if (account := accounts.get(login.user_name)) is None:
+            return True
+        view_names = account.user.views
+        return view_names is not None and (login.view_names is None or not login.view_names <= {*view_names})
 
     def accept_client(self, client: ClientSocket) -> Login | CancelRequest:
         """Read the startup message and authenticate its user. Raises SqlError to refuse the client."""
@@ -96,10 +119,11 @@ class Authenticator:
                 "connect with sslmode=require",
             )
         user_name = parameters.pop("user", "")
-        view_names = None
-        if self._users:
-            self._check_password(client, user_name, self._channel_binding if is_encrypted else None)
-            view_names = self._users[user_name].views
+        accounts, view_names = self._accounts, None
+        if accounts or not self._allows_anonymous:
+            binding = self._channel_binding if is_encrypted else None
+            self._check_password(client, user_name, accounts.get(user_name), binding)
+            view_names = accounts[user_name].user.views
         elif user_name != DEFAULT_USER_NAME:
             raise FatalSqlError(
                 SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
@@ -113,7 +137,9 @@ class Authenticator:
                 f'database "{database_name}" does not exist',
                 f"connect to database {DATABASE_NAME}",
             )
-        return Login(user_name, None if view_names is None else frozenset(view_names), parameters)
+        return Login(
+            user_name, None if view_names is None else frozenset(view_names), parameters, not accounts
+        )
 
     def _negotiate_encryption(self, client: ClientSocket) -> tuple[int, MessageBody]:
         """Answer each kind of encryption request once, and return the first other message."""
@@ -130,11 +156,13 @@ class Authenticator:
             if context:
                 client.start_tls(context)
 
-    def _check_password(self, client: ClientSocket, user_name: str, binding: tuple[str, str] | None) -> None:
+    def _check_password(
+        self, client: ClientSocket, user_name: str, account: _Account | None, binding: tuple[str, str] | None
+    ) -> None:
         # An unknown user goes through the same exchange, with a stable salt and keys that match nothing.
         salt = hmac.digest(self._salt_key, user_name.encode(), "sha256")
         unknown_user = (salt, secrets.token_bytes(), secrets.token_bytes(), 4096)
-        verifier = self._verifiers.get(user_name, unknown_user)
+        verifier = account.verifier if account else unknown_user
         names = ["SCRAM-SHA-256-PLUS", "SCRAM-SHA-256"] if binding else ["SCRAM-SHA-256"]
         try:
             response = _exchange_sasl(client, _SASL + b"".join(map(encode_string, [*names, ""])))
