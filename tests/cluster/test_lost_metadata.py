@@ -1,9 +1,12 @@
 """Nodes that keep running while the metadata store loses their pipeline."""
 
+import pytest
+
 from crossfeed.config.loader import load_config
-from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE
+from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError
 from crossfeed.monitoring.report import STATUS_KEY, decode_status
-from crossfeed.storage.pipeline_storage import open_storage
+from crossfeed.storage.object_store import MARKER_NAME
+from crossfeed.storage.pipeline_storage import list_pipeline_ids, open_pipeline_objects, open_storage
 from crossfeed.storage.records import PIPELINE_KEY
 from tests.waiting import wait_until
 
@@ -21,9 +24,15 @@ def test_nodes_store_no_records_and_exit_once_another_pipeline_exists(cluster):
 
     cluster.start_all_roles(VIEWS)
     cluster.wait_for_rows("ids", [(1,), (2,)])
-    wait_until(has_compactor)  # A node that is still starting would create the next pipeline itself.
+    wait_until(has_compactor)  # A node that is still starting would exit at once.
     cluster.metadata.commit_transaction({}, dict.fromkeys(cluster.metadata.get_prefix("")))
     wait_until(lambda: all(map(has_noticed_loss, (cluster.coordinator, cluster.nodes[-1]))))
-    open_storage(load_config(cluster.coordinator.data_directory / "crossfeed.toml"))
+    config = load_config(cluster.coordinator.data_directory / "crossfeed.toml")
+    with pytest.raises(ConfigError, match="has the objects of pipeline"):
+        open_storage(config)
+    assert not cluster.metadata.get_prefix("")
+    [pipeline_id] = list_pipeline_ids(config.storage)
+    open_pipeline_objects(config.storage, pipeline_id).delete([MARKER_NAME])
+    open_storage(config)
     wait_until(lambda: {node.get_exit_code() for node in cluster.nodes} == {CONFIG_ERROR_EXIT_CODE})
     assert list(cluster.metadata.get_prefix("")) == [PIPELINE_KEY]

@@ -4,8 +4,8 @@ import queue
 import threading
 from types import SimpleNamespace
 
-from crossfeed.cluster.lease import Lease
-from crossfeed.export.role import _LEASE_KEY, _export_tables
+from crossfeed.cluster.lease import EXPORTER_LEASE_KEY, Lease
+from crossfeed.export.role import _export_tables
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore, ObjectStoreError
 from crossfeed.storage.pipeline_storage import PipelineStorage
@@ -37,9 +37,9 @@ def test_standby_takes_over_from_an_exporter_without_the_object_store(tmp_path):
     storage = PipelineStorage("id", metadata, UnreachableStore(tmp_path))
     holder = threading.Thread(target=_export_tables, args=(storage, watcher, {}), daemon=True)
     holder.start()
-    wait_until(lambda: metadata.get(_LEASE_KEY))
+    wait_until(lambda: metadata.get(EXPORTER_LEASE_KEY))
     threading.Thread(
-        target=lambda: successors.put(Lease(metadata, _LEASE_KEY, store=LocalObjectStore(tmp_path))),
+        target=lambda: successors.put(Lease(metadata, EXPORTER_LEASE_KEY, store=LocalObjectStore(tmp_path))),
         daemon=True,
     ).start()
     try:
@@ -48,5 +48,5 @@ def test_standby_takes_over_from_an_exporter_without_the_object_store(tmp_path):
         watcher.file_config.exports = {}
     successor.abandon()
     holder.join()
-    metadata.delete(_LEASE_KEY)  # Ends any renewals.
+    metadata.delete(EXPORTER_LEASE_KEY)  # Ends any renewals.
     assert successor.epoch == 2

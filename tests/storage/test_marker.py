@@ -66,9 +66,6 @@ def test_empty_metadata_file_beside_objects_is_refused(tmp_path, open_pipeline):
         open_pipeline(load_storage_config(tmp_path, "data"))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the metadata file is on the same volume by default"
-)
 def test_empty_mount_point_is_not_taken_for_a_new_pipeline(tmp_path):
     config = load_storage_config(tmp_path, "data")
     check_marker(storage := open_storage(config))
@@ -88,3 +85,18 @@ def test_deleted_directory_is_created_again_only_beside_the_marker(tmp_path):
     (root / "marker").unlink()
     with pytest.raises(TransientError, match="cannot write"):
         storage.objects.put("log/3", b"segment")
+
+
+def test_unwritable_id_file_is_kept_in_the_state_directory(tmp_path, monkeypatch):
+    """A directory of the id file's name stands for a read-only directory, in which root could write."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "user_state"))
+    (tmp_path / "crossfeed.pipeline").mkdir()
+    open_storage(config := load_storage_config(tmp_path, "data"))
+    (tmp_path / "data").rename(tmp_path / "unmounted")
+    with pytest.raises(ConfigError, match="user_state"):
+        open_storage(config)
+
+
+def test_id_file_does_not_refuse_other_storage(tmp_path):
+    first = open_storage(load_storage_config(tmp_path, "first"))
+    assert open_storage(load_storage_config(tmp_path, "second")).pipeline_id != first.pipeline_id

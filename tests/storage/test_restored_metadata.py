@@ -1,16 +1,31 @@
-"""A metadata store that returns to an earlier revision while a node runs."""
+"""A metadata store that returns to an earlier revision."""
 
+import asyncio
 import sqlite3
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 
-from crossfeed.storage.metadata_store import SqliteMetadataStore
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the cache assumes that revisions only increase"
+from crossfeed.cluster.capture.retention import find_garbage
+from crossfeed.cluster.recovery import recover_if_outdated
+from crossfeed.model.errors import TransientError
+from crossfeed.storage.history import (
+    GENERATIONS_PER_ERA,
+    HISTORY_KEY,
+    HistoryRecord,
+    OutdatedMetadataError,
+    write_history_copy,
 )
+from crossfeed.storage.marker import check_marker
+from crossfeed.storage.metadata_store import SqliteMetadataStore
+from crossfeed.storage.pipeline_guard import PipelineGuard
+from crossfeed.storage.pipeline_storage import open_storage
+from crossfeed.storage.records import ShardId, read_capture_records, read_catalog
+from tests.serving.gateway import store_record
+from tests.storage.test_marker import load_storage_config
+
+
 def test_cached_records_follow_a_restore_of_the_store(tmp_path):
     """etcd's store has the same cache. A write that expects the cached revision raises `FencedError`."""
 
@@ -25,3 +40,87 @@ def test_cached_records_follow_a_restore_of_the_store(tmp_path):
         store.get_decoded_prefix("views/", decode_value)
         backup.backup(database)
     assert store.get_decoded_prefix("views/", decode_value) == store.get_prefix("views/")
+
+
+class RestorablePipeline:
+    """The storage of a pipeline, with a backup of its metadata from before its last history record."""
+
+    def __init__(self, directory):
+        self.config = load_storage_config(directory, "data")
+        self.storage = open_storage(self.config)
+        check_marker(self.storage)
+        self.advance_history(1)
+        self._backup = self.storage.metadata.get_prefix("")
+        self.advance_history(2)
+
+    def advance_history(self, sequence):
+        store_record(self.storage.metadata, HISTORY_KEY, HistoryRecord(0, sequence))
+        write_history_copy(self.storage.objects, HistoryRecord(0, sequence))
+
+    def restore_backup(self):
+        """The store's revision goes on rising."""
+        writes = dict.fromkeys(self.storage.metadata.get_prefix(""))
+        writes |= {key: entry.value for key, entry in self._backup.items()}
+        self.storage.metadata.commit_transaction({}, writes)
+
+
+@pytest.fixture
+def pipeline(tmp_path, monkeypatch):
+    monkeypatch.setattr("crossfeed.cluster.recovery.LEASE_DURATION", 0)
+    return RestorablePipeline(tmp_path)
+
+
+@pytest.mark.parametrize("evidence", ["memory", "objects", "objects after a gap"])
+def test_one_node_that_detects_a_restore_ends_all_others(pipeline, monkeypatch, evidence):
+    guard = PipelineGuard(pipeline.storage)
+    if evidence == "memory":
+        guard.check_pipeline()
+        pipeline.storage.objects.delete(pipeline.storage.objects.list_names("history"))
+    pipeline.restore_backup()
+    if evidence == "objects after a gap":
+        pipeline.storage.objects.delete(pipeline.storage.objects.list_names("history"))
+        guard.check_pipeline()
+        write_history_copy(pipeline.storage.objects, HistoryRecord(0, 2))
+        monkeypatch.setattr("crossfeed.storage.pipeline_guard._MAX_CHECK_GAP", 0)
+    with pytest.raises(OutdatedMetadataError):
+        guard.check_pipeline()
+    with pytest.raises(OutdatedMetadataError):
+        asyncio.run(PipelineGuard(pipeline.storage).raise_on_replacement(0))
+
+
+def test_current_metadata_is_kept_beside_a_torn_copy(pipeline):
+    pipeline.storage.objects.put("history/0", b"")
+    records = pipeline.storage.metadata.get_prefix("")
+    PipelineGuard(recover_if_outdated(pipeline.storage)).check_pipeline()
+    assert pipeline.storage.metadata.get_prefix("") == records
+
+
+def test_each_recovery_starts_a_later_era_and_keeps_the_lost_objects(pipeline):
+    """The backup has neither the shard nor the build."""
+    shard_id, objects = ShardId("east", 0), pipeline.storage.objects
+    names = [f"{shard_id.key}/log/000000000007-3", "views/builds/4/2-9-manifest-0"]
+    for name in names:
+        objects.put(name, b"lost")
+    for era in (1, 2):
+        pipeline.restore_backup()
+        storage = recover_if_outdated(open_storage(pipeline.config))
+        assert storage.era == era
+        PipelineGuard(storage).check_pipeline()
+        with pytest.raises(OutdatedMetadataError):
+            PipelineGuard(pipeline.storage).check_pipeline()
+        record = read_capture_records(storage.metadata)[shard_id]
+        assert record.first_generation == era * GENERATIONS_PER_ERA
+        assert find_garbage(record, objects.list_names(shard_id.key)) == []
+        assert read_catalog(storage.metadata).next_build == 5
+        assert [objects.get(name) for name in names] == [b"lost", b"lost"]
+
+
+def test_interrupted_recovery_is_finished_by_the_next_node(pipeline, monkeypatch):
+    pipeline.restore_backup()
+    with monkeypatch.context() as patch, pytest.raises(TransientError, match="cannot list"):
+        patch.setattr(pipeline.storage.objects, "list_names", Mock(side_effect=TransientError("cannot list")))
+        recover_if_outdated(pipeline.storage)
+    with pytest.raises(OutdatedMetadataError):
+        PipelineGuard(open_storage(pipeline.config)).check_pipeline()
+    PipelineGuard(storage := recover_if_outdated(open_storage(pipeline.config))).check_pipeline()
+    assert storage.era == 1

@@ -38,6 +38,7 @@ from crossfeed.storage.marker import check_marker
 from crossfeed.storage.pipeline_storage import (
     PipelineStorage,
     create_pipeline_id,
+    find_compaction_problem,
     open_buckets,
     open_existing_storage,
     open_storage,
@@ -86,6 +87,8 @@ def check_pipeline(config: Config) -> list[CheckResult]:
             storage = open_existing_storage(config)
             catalog = read_catalog(storage)
         metadata_result.detail += f", pipeline {storage.pipeline_id}" if storage else ", no pipeline yet"
+        if problem := find_compaction_problem(config):  # No error, since etcd may compact by itself.
+            metadata_result.detail += f". Warning: {problem}"
     _add_default_hint(metadata_result, "Check metadata.urls, and that a majority of etcd's members run.")
     pipeline_id = storage.pipeline_id if storage else create_pipeline_id()
     storage_result = _check_storage(config, pipeline_id)

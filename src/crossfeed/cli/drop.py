@@ -21,6 +21,7 @@ from crossfeed.cluster.capture.retention import abandon_log
 from crossfeed.cluster.capture.url_files import UrlFiles
 from crossfeed.cluster.damaged_builds import DAMAGED_BUILDS_KEY
 from crossfeed.cluster.lease import LEASE_DURATION
+from crossfeed.cluster.recovery import recover_if_outdated
 from crossfeed.cluster.source_catalog import SourceCatalog
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
@@ -34,8 +35,10 @@ from crossfeed.storage.definition_records import (
 )
 from crossfeed.storage.export_record import EXPORT_RECORD_PREFIX
 from crossfeed.storage.file_lock import acquire_file_lock
+from crossfeed.storage.history import HISTORY_KEY, OUTDATED_KEY
 from crossfeed.storage.marker import has_object, list_lost_pipelines
 from crossfeed.storage.owned_record import OwnedRecord, read_record
+from crossfeed.storage.pipeline_id_file import delete_id_files, read_id_files
 from crossfeed.storage.pipeline_storage import (
     PipelineStorage,
     open_buckets,
@@ -66,7 +69,9 @@ _KEY_PREFIXES = (
     EXPORT_RECORD_PREFIX,
     _LEASE_PREFIX,
 )
-_LOCAL_FILE_PATTERN = re.compile(r"metadata\.sqlite3(-wal|-shm)?|(run|gateway(-\d+)?|query-\d+)\.lock")
+_LOCAL_FILE_PATTERN = re.compile(
+    r"metadata\.sqlite3(-wal|-shm|-revision)?|(run|gateway(-\d+)?|query-\d+)\.lock"
+)
 _CACHE_DIRECTORY_PATTERN = re.compile(r"gateway(-\d+)?|query-\d+")
 
 
@@ -97,6 +102,10 @@ def drop_stored_state(
     _check_stopped(config, storage)
     if view_name is None:
         _delete_caches(config)  # On a full disk, the metadata file needs that space.
+        with suppress(TransientError):  # Outdated metadata may lack a shard that has a slot.
+            recover_if_outdated(storage)
+    else:
+        recover_if_outdated(storage)
     _drop_views(storage, view_name, is_permanent=view_name not in config.views)
     _release_shards(config, storage, _list_unread_shards(storage), abandoned_sources)
     if view_name is None:
@@ -116,7 +125,7 @@ def drop_stored_state(
 def _try_drop_lost_pipelines(
     config: Config, abandoned_sources: Collection[str], confirm_removal: Callable[[str], None]
 ) -> bool:
-    """Another metadata store can have the same address, so a configured source must also have the slot."""
+    """Another metadata store can have the same address, so an id file or a source's slot must also match."""
     has_dropped = False
     shard_ids = [
         ShardId(name, shard)
@@ -136,7 +145,8 @@ def _try_drop_lost_pipelines(
             except CrossfeedError as error:
                 failures.append(error.message)
         objects = open_pipeline_objects(config.storage, pipeline_id)
-        if not (has_slot or has_object(objects, _STARTED_DROP_NAME)):
+        has_id_file = any(item.pipeline_id == pipeline_id for item in read_id_files(config).values())
+        if not (has_slot or has_id_file or has_object(objects, _STARTED_DROP_NAME)):
             _raise_release_failures(failures)
             continue
         confirm_removal(
@@ -156,6 +166,7 @@ def _try_drop_lost_pipelines(
         for shard_id in shard_ids:
             UrlFiles(config.local_directory, pipeline_id, shard_id).delete_all()
         _delete_objects(config, pipeline_id)
+        delete_id_files(config, pipeline_id)
         print(f"Dropped pipeline {pipeline_id}.")
         has_dropped = True
     return has_dropped
@@ -313,7 +324,8 @@ def _delete_pipeline(config: Config, storage: PipelineStorage) -> None:
     storage.metadata.delete(DAMAGED_BUILDS_KEY)
     storage.metadata.delete(REQUEST_FENCE_KEY)
     storage.metadata.delete(STATUS_KEY)
-    storage.metadata.delete(PIPELINE_KEY)
+    delete_id_files(config, storage.pipeline_id)
+    storage.metadata.commit_transaction({}, dict.fromkeys([PIPELINE_KEY, HISTORY_KEY, OUTDATED_KEY]))
     _delete_local_files(config)
 
 

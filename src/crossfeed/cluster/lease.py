@@ -33,6 +33,7 @@ from crossfeed.storage.records import LeaseRecord, StandbyRecord
 
 COORDINATOR_LEASE_KEY = "leases/coordinator"
 COORDINATOR_FENCE_KEY = "leases/coordinator-fence"
+EXPORTER_LEASE_KEY = "leases/exporter"
 LEASE_DURATION = 3.0
 HANDOVER_DELAY = 1.0
 """How long a process waits after `abandon` before it competes again, so that a standby wins."""

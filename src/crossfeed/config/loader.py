@@ -42,6 +42,7 @@ def load_config(path: Path) -> Config:
         document = expand_variables(document, "")
         config = Config.model_validate(document)
         config.cluster.read_secret()
+        config._path = path.absolute()
         return _resolve_paths(config, path.absolute())
     except OSError as error:
         raise ConfigError(f"cannot read {path}: {error.strerror}") from None

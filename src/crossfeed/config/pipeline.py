@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Annotated, Any, Self
 from urllib.parse import urlsplit
 
-from pydantic import AfterValidator, Field, SecretStr, StringConstraints, model_validator
+from pydantic import AfterValidator, Field, PrivateAttr, SecretStr, StringConstraints, model_validator
 
 from crossfeed.config.base import Section, StorageUrl
 from crossfeed.config.export import ExportConfig
@@ -168,6 +168,7 @@ class Config(Section):
     monitoring: MonitoringConfig = MonitoringConfig()
     sources: dict[SourceName, SourceConfig] = Field(min_length=1)
     views: dict[Annotated[str, StringConstraints(min_length=1)], ViewConfig] = Field(min_length=1)
+    _path: Path | None = PrivateAttr(None)
 
     @model_validator(mode="after")
     def check_names(self) -> Self:
@@ -199,6 +200,11 @@ class Config(Section):
     @property
     def exports(self) -> dict[str, ExportConfig]:
         return {name: view.export for name, view in self.views.items() if view.export}
+
+    @property
+    def path(self) -> Path | None:
+        """The file that this configuration was loaded from."""
+        return self._path
 
     @property
     def local_directory(self) -> Path:

@@ -12,7 +12,7 @@ import time
 from contextlib import suppress
 
 from crossfeed.cluster.backoff import Backoff
-from crossfeed.cluster.lease import HANDOVER_DELAY, Lease
+from crossfeed.cluster.lease import EXPORTER_LEASE_KEY, HANDOVER_DELAY, Lease
 from crossfeed.cluster.messages import GatewayReport
 from crossfeed.cluster.node import (
     CoordinatorLink,
@@ -39,7 +39,6 @@ from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import read_catalog
 
-_LEASE_KEY = "leases/exporter"
 _POLL_INTERVAL = 0.2
 _PIN_REPORT_INTERVAL = 1.0
 _STORE_CHECK_INTERVAL = 5.0
@@ -95,7 +94,9 @@ def _export_tables(
     check_pipeline = PipelineGuard(storage).check_pipeline
     while True:
         try:
-            lease = Lease(storage.metadata, _LEASE_KEY, store=storage.objects, check_pipeline=check_pipeline)
+            lease = Lease(
+                storage.metadata, EXPORTER_LEASE_KEY, store=storage.objects, check_pipeline=check_pipeline
+            )
             return _export_while_elected(storage, watcher, lease, unreadable_objects)
         except FencedError as error:
             _logger.warning("waiting as a standby: %s", error)

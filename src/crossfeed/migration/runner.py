@@ -20,6 +20,7 @@ from dataclasses import replace
 import msgspec
 
 from crossfeed.cluster.lease import Lease
+from crossfeed.cluster.recovery import recover_if_outdated
 from crossfeed.config.pipeline import Config
 from crossfeed.migration.flat_rows import publish_flat_rows
 from crossfeed.migration.plans import upgrade_plans
@@ -57,11 +58,11 @@ def wait_for_migrated_storage(config: Config) -> PipelineStorage:
 
 def _run_steps(config: Config, steps: Sequence[MigrationStep], end_index: int) -> PipelineStorage:
     if (storage := open_unmigrated_storage(config)) is None:
-        return open_storage(config)
+        return recover_if_outdated(open_storage(config))
     _logger.info("migrating the storage to format %d", FORMAT_VERSION)
     while _run_next_step(config, storage, steps, end_index):
         pass
-    return storage
+    return recover_if_outdated(storage)
 
 
 def _run_next_step(

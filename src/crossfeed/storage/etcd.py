@@ -11,12 +11,12 @@ writer gets a revision that is a multiple of `retained_revision_count` compacts 
 revisions earlier. A process that writes large values compacts sooner.
 """
 
+import logging
 import secrets
 import ssl
 import zlib
 from base64 import b64decode, b64encode
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
 from typing import Any
 
 from crossfeed.model.errors import TransientError
@@ -35,6 +35,7 @@ _CHUNK_SIZE = 256 << 10
 _KEYS_PER_PAGE, _CHUNKS_PER_PAGE = 256, 4
 _RETAINED_BYTE_COUNT = 128 << 20
 _AFTER_ALL_TEXT = b"\xff"
+_logger = logging.getLogger(__name__)
 
 
 def _encode(data: bytes) -> str:
@@ -86,7 +87,9 @@ class EtcdMetadataStore(MetadataStore):
 
     def get_changes(self, prefix: str, after_revision: int) -> tuple[dict[str, Entry], int]:
         options = {"limit": _KEYS_PER_PAGE, "min_mod_revision": after_revision and after_revision + 1}
+        previous_revision = self._last_store_revision
         items, revision, key_count = self._read_pages(self._get_full_key(prefix), options)
+        self._record_store_revision(previous_revision, int(revision))
         return self._decode_items(items, revision), key_count
 
     def commit_transaction(
@@ -119,6 +122,10 @@ class EtcdMetadataStore(MetadataStore):
         if (revision := self._send_transaction(comparisons, operations)) is None:
             return None
         return {key: revision for key, value in writes.items() if value is not None}
+
+    def find_compaction_problem(self) -> str | None:
+        """Return why this user cannot compact the history. The request for revision 0 removes nothing."""
+        return self._try_compaction(0)
 
     def _get_full_key(self, key: str) -> bytes:
         return self._prefix + key.encode()
@@ -177,6 +184,18 @@ class EtcdMetadataStore(MetadataStore):
         return revision
 
     def _compact_history(self, revision: int) -> None:
-        # etcd also reports an error if it has already compacted further.
-        with suppress(TransientError, MetadataRefusedError):
+        if problem := self._try_compaction(revision):
+            _logger.warning("%s", problem)
+
+    def _try_compaction(self, revision: int) -> str | None:
+        try:
             self._client.send_request("kv/compaction", {"revision": revision}, False)
+        except MetadataRefusedError as error:
+            return (
+                f"cannot compact etcd's history: {error.message}. etcd fills its quota unless it runs with "
+                f"--auto-compaction-mode=revision --auto-compaction-retention={self._retained_revision_count}"
+                ", or metadata.user has the root role"
+            )
+        except TransientError as error:  # etcd also reports an error if it has already compacted further.
+            _logger.debug("%s", error)
+        return None

@@ -17,6 +17,10 @@ _AUTHENTICATION_TIMEOUT = urllib3.Timeout(connect=1.0, read=10.0)  # etcd checks
 _SLOW_RESPONSE_SECONDS = 0.15
 _INVALID_ARGUMENT, _PERMISSION_DENIED, _UNAUTHENTICATED = 3, 7, 16
 _ACCESS_HINT = "Check the credentials in [metadata], and that the user may read and write metadata.prefix."
+_QUOTA_HINT = (
+    "Run `etcdctl compact` with the current revision, `etcdctl defrag --cluster` and `etcdctl alarm disarm`. "
+    "Then enable etcd's auto-compaction, since it may deny compaction to metadata.user."
+)
 
 
 class Credentials(NamedTuple):
@@ -85,6 +89,10 @@ class EtcdClient:
                 if error.exceeds_limit:
                     hint = "Give etcd at least its default --max-request-bytes and --max-txn-ops."
                     raise MetadataRefusedError(refusal, hint) from None
+                if cause.endswith("database space exceeded"):
+                    raise TransientError(
+                        f"etcd at {self._endpoints[index]} is full: {cause}", _QUOTA_HINT
+                    ) from None
                 if error.code in (_INVALID_ARGUMENT, _PERMISSION_DENIED):
                     raise MetadataRefusedError(refusal, _ACCESS_HINT) from None
             except urllib3.exceptions.HTTPError as error:

@@ -5,7 +5,7 @@ holder from creating a record, or from deleting one that it has never seen. So a
 the role's *fence*, and each of its transactions requires that the fence still has that revision.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Self
 
 from crossfeed.model.errors import FencedError
@@ -14,13 +14,18 @@ from crossfeed.storage.owned_record import OwnedRecord
 
 
 class FencedMetadataStore(MetadataStore):
-    """`store`, in which every write raises `FencedError` once `fence_key` has left `fence_revision`."""
+    """`store`, in which every write raises `FencedError` once `fence_key` has left `fence_revision`.
+
+    Attributes:
+        handle_commit: Called with the keys of each transaction that has been committed.
+    """
 
     def __init__(self, store: MetadataStore, fence_key: str, fence_revision: int) -> None:
         super().__init__()
         self._store = store
         self._fence_key = fence_key
         self._fence_revision = fence_revision
+        self.handle_commit: Callable[[Iterable[str]], None] = lambda keys: None
 
     @classmethod
     def acquire(cls, store: MetadataStore, fence_key: str, epoch: int) -> Self:
@@ -55,4 +60,6 @@ class FencedMetadataStore(MetadataStore):
         revisions = self._store.commit_transaction(conditions, writes)
         if revisions is None and self.is_fenced():
             raise FencedError(f"another process has taken over {self._fence_key}")
+        if revisions is not None:
+            self.handle_commit(writes)
         return revisions

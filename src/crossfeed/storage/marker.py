@@ -12,12 +12,12 @@ from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.object_store import MARKER_NAME, ObjectNotFoundError, ObjectStore
+from crossfeed.storage.pipeline_id_file import read_id_files
 from crossfeed.storage.pipeline_storage import (
     PipelineStorage,
     format_metadata_location,
     has_pipeline,
-    list_pipeline_ids,
-    open_pipeline_objects,
+    read_marker_locations,
 )
 from crossfeed.storage.records import read_capture_records, read_view_snapshot
 
@@ -42,14 +42,12 @@ def check_marker(storage: PipelineStorage, adds_marker: bool = True) -> None:
 
 
 def list_lost_pipelines(config: Config) -> list[str]:
-    """Return the ids of the pipelines in `storage.url` whose records the metadata store has lost."""
-
-    def has_own_marker(pipeline_id: str) -> bool:
-        store = open_pipeline_objects(config.storage, pipeline_id)
-        location = format_metadata_location(config).encode()
-        return has_object(store, MARKER_NAME) and store.get(MARKER_NAME) == location
-
-    return [] if has_pipeline(config) else list(filter(has_own_marker, list_pipeline_ids(config.storage)))
+    """Return the ids of the pipelines of `config` whose records the metadata store has lost."""
+    if has_pipeline(config):
+        return []
+    locations = read_marker_locations(config.storage)
+    locations |= {item.pipeline_id: item.metadata_location for item in read_id_files(config).values()}
+    return [key for key, location in locations.items() if location == format_metadata_location(config)]
 
 
 def has_object(store: ObjectStore, name: str) -> bool:

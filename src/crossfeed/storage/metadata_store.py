@@ -11,6 +11,7 @@ from typing import Any, Generic, NamedTuple, TypeVar
 
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.object_store import create_directory, sync_directory
+from crossfeed.storage.revision_file import RevisionFile
 
 ValueT = TypeVar("ValueT")
 
@@ -43,6 +44,7 @@ class MetadataStore(ABC):
 
     def __init__(self) -> None:
         self._decoded_entries: dict[tuple[str, object], dict[str, DecodedEntry[Any]]] = {}
+        self._last_store_revision = ABSENT
 
     @abstractmethod
     def get(self, key: str) -> Entry | None: ...
@@ -68,17 +70,26 @@ class MetadataStore(ABC):
         self, prefix: str, decode_value: Callable[[str, bytes], ValueT]
     ) -> Mapping[str, DecodedEntry[ValueT]]:
         """Like `get_prefix`, but transfer and decode only what has changed since the last such call."""
-        known = self._decoded_entries.get((prefix, decode_value), {})
+        cache = self._decoded_entries
+        known = cache.get((prefix, decode_value), {})
         last_revision = max((entry.revision for entry in known.values()), default=ABSENT)
         changes, key_count = self.get_changes(prefix, last_revision)
+        if cache is not self._decoded_entries:
+            return self.get_decoded_prefix(prefix, decode_value)
         entries = dict(known)
         if len(known.keys() | changes.keys()) != key_count:  # A key has been deleted.
             changes, entries = self.get_prefix(prefix), {}
         for key, (value, revision) in changes.items():
             is_known = key in known and known[key].revision == revision
             entries[key] = known[key] if is_known else DecodedEntry(decode_value(key, value), revision)
-        self._decoded_entries[prefix, decode_value] = entries
+        cache[prefix, decode_value] = entries
         return entries
+
+    def _record_store_revision(self, previous_revision: int, revision: int) -> None:
+        """Clear the cache after a restore. `previous_revision` is `_last_store_revision` before the read."""
+        if revision < previous_revision:
+            self._decoded_entries = {}
+        self._last_store_revision = revision
 
     def compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int | None:
         """Write `value` if `key` has `expected_revision`. Return the new revision, or None if it has not."""
@@ -96,16 +107,24 @@ def _compute_checksum(key: str, value: bytes) -> int:
     return zlib.crc32(value, zlib.crc32(key.encode()))
 
 
+def _read_store_revision(connection: sqlite3.Connection) -> int:
+    [(revision,)] = connection.execute("SELECT coalesce(max(seq), 0) FROM sqlite_sequence")
+    return int(revision)
+
+
 class SqliteMetadataStore(MetadataStore):
     """A SQLite file that the processes of one machine share.
 
     SQLite has no checksums, so the first write adds a column for them. Earlier releases leave that NULL.
+    A file that has lost commits is refused, unless there are `rollback_writes` with which to record that.
     """
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, rollback_writes: Mapping[str, bytes] | None = None) -> None:
         super().__init__()
         create_directory(path.parent)
         self._path = path
+        self._revision_file = RevisionFile(path)
+        expected_revision = self._revision_file.read_revision()
         self._lock = threading.Lock()
         self._connection = sqlite3.connect(path, timeout=10, isolation_level=None, check_same_thread=False)
         with self._use_connection() as connection:
@@ -117,6 +136,11 @@ class SqliteMetadataStore(MetadataStore):
             )
             if connection.execute("PRAGMA integrity_check").fetchall() != [("ok",)]:
                 raise self._build_corruption_error("its index")
+            has_lost_commits = _read_store_revision(connection) < expected_revision
+        if has_lost_commits:
+            if not rollback_writes:
+                raise self._build_corruption_error(f"the commits up to revision {expected_revision}")
+            self.commit_transaction({}, rollback_writes)
         sync_directory(path.parent)
 
     @contextmanager
@@ -157,6 +181,7 @@ class SqliteMetadataStore(MetadataStore):
         matches, bounds = "FROM entries WHERE key >= ? AND key < ?", [prefix, prefix + "\U0010ffff"]
         with self._use_connection() as connection:
             connection.execute("BEGIN")
+            self._record_store_revision(self._last_store_revision, _read_store_revision(connection))
             [(key_count,)] = connection.execute(f"SELECT count(*) {matches}", bounds)
             rows = connection.execute(f"SELECT * {matches} AND revision > ?", [*bounds, after_revision])
             return self._verify_rows(rows.fetchall()), key_count
@@ -181,4 +206,6 @@ class SqliteMetadataStore(MetadataStore):
                 else:
                     sql = "INSERT OR REPLACE INTO entries VALUES (NULL, ?, ?, ?) RETURNING revision"
                     [(revisions[key],)] = connection.execute(sql, [key, value, _compute_checksum(key, value)])
+        if revisions:
+            self._revision_file.write_revision(max(revisions.values()))
         return revisions

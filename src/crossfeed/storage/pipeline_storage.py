@@ -3,18 +3,21 @@
 import re
 import secrets
 import socket
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
 from crossfeed.config.pipeline import METADATA_FILE_NAME, Config, StorageConfig
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.etcd import EtcdMetadataStore
 from crossfeed.storage.etcd_client import Credentials, create_tls_context
+from crossfeed.storage.history import HISTORY_KEY, OUTDATED_KEY, read_history
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore, SqliteMetadataStore
-from crossfeed.storage.object_store import LocalObjectStore, ObjectStore
+from crossfeed.storage.object_store import MARKER_NAME, LocalObjectStore, ObjectNotFoundError, ObjectStore
 from crossfeed.storage.owned_record import read_record
+from crossfeed.storage.pipeline_id_file import read_id_files, write_id_file
 from crossfeed.storage.records import CAPTURE_RECORD_PREFIX, FORMAT_VERSION, PIPELINE_KEY, PipelineRecord
 from crossfeed.storage.s3 import S3ObjectStore
 from crossfeed.storage.sharded_store import ShardedObjectStore
@@ -26,13 +29,15 @@ _PIPELINE_ID_SIZE = 6
 class PipelineStorage:
     """Object names are relative to a directory named `pipeline_id`, so pipelines never share objects.
 
-    `metadata_location` tells the metadata stores of different pipelines apart.
+    `metadata_location` tells the metadata stores of different pipelines apart. `era` is explained in
+    `history`.
     """
 
     pipeline_id: str
     metadata: MetadataStore
     objects: ObjectStore
     metadata_location: str = ""
+    era: int = 0
 
 
 def create_pipeline_id() -> str:
@@ -41,21 +46,26 @@ def create_pipeline_id() -> str:
 
 def open_storage(config: Config) -> PipelineStorage:
     """Open the pipeline's storage, and create the pipeline if it is new."""
-    _check_metadata_file(config)
+    if not has_pipeline(config):
+        _check_not_lost(config)
     metadata = _open_metadata(config)
     while (record := read_record(metadata, PIPELINE_KEY, PipelineRecord)) is None:
         new_record = PipelineRecord(
             FORMAT_VERSION, create_pipeline_id(), config.storage.url, _list_extra_bucket_urls(config)
         )
-        metadata.compare_and_swap(PIPELINE_KEY, ABSENT, msgspec.msgpack.encode(new_record))
+        writes = {PIPELINE_KEY: msgspec.msgpack.encode(new_record), HISTORY_KEY: None, OUTDATED_KEY: None}
+        metadata.commit_transaction({PIPELINE_KEY: ABSENT}, writes)
     _check_migrated(record)
-    return _open_objects(config, metadata, record)
+    storage = _open_objects(config, metadata, record)
+    write_id_file(config, storage.pipeline_id, storage.metadata_location)
+    return storage
 
 
 def open_existing_storage(config: Config) -> PipelineStorage | None:
     """Open the pipeline's storage. Return None, and create nothing, if the pipeline has never run."""
-    _check_metadata_file(config)
     if (found := _find_pipeline(config)) is None:
+        with suppress(TransientError):  # `open_storage` repeats the check.
+            _check_not_lost(config)
         return None
     _check_migrated(found[1])
     return _open_objects(config, *found)
@@ -71,6 +81,11 @@ def has_pipeline(config: Config) -> bool:
     return _find_pipeline(config) is not None
 
 
+def find_compaction_problem(config: Config) -> str | None:
+    metadata = _open_metadata(config) if config.metadata else None
+    return metadata.find_compaction_problem() if isinstance(metadata, EtcdMetadataStore) else None
+
+
 def format_metadata_location(config: Config) -> str:
     if etcd := config.metadata:
         return f"{etcd.prefix} in {' '.join(sorted(etcd.urls))}"
@@ -84,6 +99,16 @@ def list_pipeline_ids(config: StorageConfig) -> list[str]:
     else:
         names = S3ObjectStore(config.url, config.options).list_directories()
     return sorted(name for name in names if re.fullmatch(f"[0-9a-f]{{{2 * _PIPELINE_ID_SIZE}}}", name))
+
+
+def read_marker_locations(config: StorageConfig) -> dict[str, str]:
+    """Return the `metadata_location` in the marker of each pipeline in `config.url`, by its id."""
+    locations = {}
+    for pipeline_id in list_pipeline_ids(config):
+        with suppress(ObjectNotFoundError):
+            marker = open_pipeline_objects(config, pipeline_id).get(MARKER_NAME)
+            locations[pipeline_id] = marker.decode(errors="replace")
+    return locations
 
 
 def open_pipeline_objects(config: StorageConfig, pipeline_id: str) -> ObjectStore:
@@ -112,7 +137,37 @@ def _open_metadata(config: Config) -> MetadataStore:
         password = etcd.password.get_secret_value() if etcd.password else ""
         credentials = None if etcd.user is None else Credentials(etcd.user, password)
         return EtcdMetadataStore(etcd.urls, etcd.prefix, credentials, create_tls_context(etcd))
-    return SqliteMetadataStore(config.local_directory / METADATA_FILE_NAME)
+    return SqliteMetadataStore(config.local_directory / METADATA_FILE_NAME, {OUTDATED_KEY: b"0"})
+
+
+def _check_not_lost(config: Config) -> None:
+    """Refuse to take a pipeline that the metadata store lacks for a new one."""
+    _check_metadata_file(config)
+    own_location = format_metadata_location(config)
+    problems = [
+        (
+            f"{config.local_directory} has no pipeline, but {path} names pipeline {item.pipeline_id}",
+            "Mount its volume. If that pipeline is lost or was deleted, run `crossfeed drop`. If that does "
+            f"not find it, delete {path}",
+            item.pipeline_id,
+        )
+        for path, item in read_id_files(config).items()
+    ] + [
+        (
+            f"the metadata store has no pipeline, but {config.storage.url} has the objects of pipeline "
+            f"{pipeline_id}, whose metadata was {location}",
+            "Restore the metadata store from a backup, or run `crossfeed drop`. A second pipeline needs "
+            f"another storage.url. If `drop` does not find it, delete {config.storage.url}/{pipeline_id}",
+            pipeline_id,
+        )
+        for pipeline_id, location in read_marker_locations(config.storage).items()
+        # An etcd that replaces a lost one may have other URLs.
+        if location == own_location
+        or (config.metadata and location.startswith(f"{config.metadata.prefix} in "))
+    ]
+    if problems and not has_pipeline(config):  # Another node may have just created it.
+        message, hint, pipeline_id = problems[0]
+        raise ConfigError(message, f"{hint}, and any slot and publication named crossfeed_{pipeline_id}_*.")
 
 
 def _check_metadata_file(config: Config) -> None:
@@ -168,4 +223,5 @@ def _open_objects(config: Config, metadata: MetadataStore, record: PipelineRecor
             f"Restore its URLs, in this order: {record.extra_bucket_urls}.",
         )
     objects = open_pipeline_objects(config.storage, record.pipeline_id)
-    return PipelineStorage(record.pipeline_id, metadata, objects, format_metadata_location(config))
+    era = read_history(metadata).record.era
+    return PipelineStorage(record.pipeline_id, metadata, objects, format_metadata_location(config), era)

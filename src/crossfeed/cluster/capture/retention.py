@@ -9,6 +9,7 @@ from crossfeed.cluster.source_catalog import merge_columns
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import Checkpoint
 from crossfeed.model.schema import TableSchema
+from crossfeed.storage.history import NUMBERS_PER_ERA, get_era
 from crossfeed.storage.records import (
     Backfill,
     CaptureRecord,
@@ -262,11 +263,13 @@ def find_garbage(record: CaptureRecord, listed_names: Iterable[str]) -> list[str
     """Return the names that can never be read again. `record` must be durable, and newer than the listing.
 
     A later writer's objects are kept, because the caller may have been fenced without knowing it. So are
-    other programs' files.
+    other programs' files, and the objects from before a recovery of the metadata.
     """
+    first_writer = get_era(record.writer) * NUMBERS_PER_ERA
     streams = [record.log, record.state, *(item.stream for item in record.backfills)]
     return [
         name
         for name in filter(is_stream_name, listed_names)
-        if parse_stream_name(name)[2] <= record.writer and not any(stream.retains(name) for stream in streams)
+        if first_writer <= parse_stream_name(name)[2] <= record.writer
+        and not any(stream.retains(name) for stream in streams)
     ]

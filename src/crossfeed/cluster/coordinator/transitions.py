@@ -26,6 +26,7 @@ from crossfeed.cluster.messages import StepDone
 from crossfeed.model.hot_keys import advance_hot_keys
 from crossfeed.model.positions import LogOffset
 from crossfeed.model.row_errors import merge_errors
+from crossfeed.storage.history import NUMBERS_PER_ERA, get_era
 from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
 _DATA_ERROR_RETRY_DELAY = 3.0
@@ -155,7 +156,7 @@ def publish_build(record: ViewRecord, predecessor: ViewRecord | None) -> ViewRec
         offsets = {cursor.shard_id: cursor.position.log_offset for cursor in predecessor.cursors}
         if not has_reached(record, offsets):
             return record
-    last_version = (predecessor.version or 0) if predecessor else 0
+    last_version = (predecessor.version or 0) if predecessor else get_era(record.epoch) * NUMBERS_PER_ERA
     return replace(record, version=last_version + 1, seeds={}, previewed_sequences={})
 
 

@@ -1,0 +1,78 @@
+"""A cluster whose etcd is replaced by a backup."""
+
+import shutil
+from contextlib import suppress
+
+import psycopg
+import pytest
+
+from crossfeed.config.loader import load_config
+from crossfeed.storage.etcd import EtcdMetadataStore
+from crossfeed.storage.pipeline_storage import open_existing_storage
+from crossfeed.testbed.servers import EtcdCluster
+from tests.cli.support import execute_sql, list_replication_objects
+from tests.cluster.nodes import NodeCluster
+from tests.waiting import wait_until
+
+VIEWS = {"ids": "SELECT id FROM east.orders"}
+STATE_QUERY = "SELECT version, generation, (SELECT count(*) FROM ids) FROM crossfeed.positions"
+
+
+@pytest.mark.parametrize("keeps_nodes", [False, True])
+def test_no_read_goes_back_across_a_restore(tmp_path, minio, create_database, long_etcd_timeout, keeps_nodes):
+    """A new gateway has an empty disk, and the restored store's revision passes the lost one."""
+
+    def insert_order(order_id):
+        execute_sql(url, f"INSERT INTO orders VALUES ({order_id}, 0)")
+        cluster.wait_for_rows("ids", [(index,) for index in range(1, order_id + 1)])
+
+    def has_new_row_everywhere():
+        for node in cluster.nodes:
+            if node.get_exit_code() is not None:
+                node.kill()
+                node.launch()
+        states = []
+        for gateway in gateways:
+            with suppress(psycopg.Error):
+                states += execute_sql(gateway.url, STATE_QUERY)
+        assert all(value >= last for state in states for value, last in zip(state, last_state, strict=True))
+        return [row_count for *_, row_count in states] == [6, 6]
+
+    url = create_database()
+    with EtcdCluster(tmp_path / "etcd") as etcd, NodeCluster(tmp_path, etcd, minio, {"east": url}) as cluster:
+        cluster.start_all_roles(VIEWS)
+        insert_order(3)
+        data_directory = etcd.members[0].data_directory / "member"
+        etcd.kill()
+        shutil.copytree(data_directory, tmp_path / "backup")
+        etcd.start()
+        insert_order(4)
+        insert_order(5)
+        [last_state] = execute_sql(cluster.gateway.url, STATE_QUERY)
+        replication_objects = list_replication_objects(url)
+        objects = open_existing_storage(
+            load_config(cluster.gateway.data_directory / "crossfeed.toml")
+        ).objects
+        lost_names = {*objects.list_names("views"), *objects.list_names("captures")}
+        other_store = EtcdMetadataStore(etcd.urls, "other")
+        lost_revision = other_store.commit_transaction({}, {"key": b""})["key"]
+
+        for node in () if keeps_nodes else cluster.nodes:
+            node.kill()
+        etcd.kill()
+        shutil.rmtree(data_directory)
+        shutil.copytree(tmp_path / "backup", data_directory)
+        etcd.start()
+        other_store = EtcdMetadataStore(etcd.urls, "other")
+        while other_store.commit_transaction({}, {"key": b""})["key"] < lost_revision + 10:
+            pass
+        for node in () if keeps_nodes else cluster.nodes:
+            node.launch()
+        gateways = [cluster.gateway, cluster.start_node("gateway", VIEWS)]
+        execute_sql(url, "INSERT INTO orders VALUES (6, 0)")
+        wait_until(has_new_row_everywhere)
+        assert list_replication_objects(url) == replication_objects
+        wait_until(
+            lambda: lost_names.isdisjoint([*objects.list_names("views"), *objects.list_names("captures")])
+        )
+        wait_until(has_new_row_everywhere)
