@@ -145,6 +145,7 @@ class EventRunner(ExitStack):
         environment, stack = self._environment, self._pipeline_stack
         stack.close()
         stack.callback(shutil.rmtree, environment.storage_directory)
+        stack.callback(environment.config_path.with_suffix(".pipeline").unlink, missing_ok=True)
         stack.callback(release_postgres_log, self._urls["erp"])
         self._pipeline = start_pipeline(stack, environment.config_path, self._worker_count, self._checkout)
         self.timer = PhaseTimer(stack, "freight", self._pipeline, self._urls, self._proxy)

@@ -255,6 +255,7 @@ def create_pipeline(directory, urls, form, worker_count):
             if customers:
                 connection.execute(f"{DIMENSIONS_SQL.format(customers)}; {RATES_SQL * (url == urls[1])}")
     shutil.rmtree(directory / "data", ignore_errors=True)
+    (directory / "crossfeed.pipeline").unlink(missing_ok=True)
     (config_path := directory / "crossfeed.toml").write_text(f"""
         storage.url = './data'
         sources.erp = {{ type = 'postgres', urls = {urls[:1]} }}
