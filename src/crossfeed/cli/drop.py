@@ -19,6 +19,7 @@ from crossfeed.cluster.capture.identity import create_previous_source, drop_logs
 from crossfeed.cluster.capture.previous_logs import PreviousLogs
 from crossfeed.cluster.capture.retention import abandon_log
 from crossfeed.cluster.capture.url_files import UrlFiles
+from crossfeed.cluster.clock import CLOCK_KEY
 from crossfeed.cluster.damaged_builds import DAMAGED_BUILDS_KEY
 from crossfeed.cluster.lease import LEASE_DURATION
 from crossfeed.cluster.recovery import recover_if_outdated
@@ -321,6 +322,7 @@ def _delete_pipeline(config: Config, storage: PipelineStorage) -> None:
     for prefix in _KEY_PREFIXES:
         for key in storage.metadata.get_prefix(prefix):
             storage.metadata.delete(key)
+    storage.metadata.delete(CLOCK_KEY)
     storage.metadata.delete(DAMAGED_BUILDS_KEY)
     storage.metadata.delete(REQUEST_FENCE_KEY)
     storage.metadata.delete(STATUS_KEY)

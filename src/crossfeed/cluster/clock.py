@@ -18,7 +18,7 @@ from crossfeed.model.status import LAGGING_THRESHOLD
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.owned_record import read_record
 
-_CLOCK_KEY = "clock"
+CLOCK_KEY = "clock"
 _STORE_INTERVAL = 5.0
 
 
@@ -60,7 +60,7 @@ class CoordinatorClock:
     @classmethod
     def from_record(cls, metadata: MetadataStore, is_lower_bound: bool = False) -> Self:
         """Start from the stored time. A node that sets `complete_at` needs a lower bound of the clock."""
-        if (record := read_record(metadata, _CLOCK_KEY, ClockRecord)) is None:
+        if (record := read_record(metadata, CLOCK_KEY, ClockRecord)) is None:
             return cls()
         return cls(record.compute_min_time() if is_lower_bound else record.estimate_time())
 
@@ -74,7 +74,7 @@ class CoordinatorClock:
 
     def take_over(self, metadata: MetadataStore) -> None:
         """Continue the previous coordinator's clock. `metadata` must be fenced."""
-        record = read_record(metadata, _CLOCK_KEY, ClockRecord)
+        record = read_record(metadata, CLOCK_KEY, ClockRecord)
         if record and self.has_sample:
             self._advance_to(record.compute_min_time())
         elif record:
@@ -98,4 +98,4 @@ class CoordinatorClock:
 
     def _store_time(self, metadata: MetadataStore) -> None:
         record = ClockRecord(self.get_active_time(), time.time(), time.monotonic(), _read_boot_id())
-        metadata.commit_transaction({}, {_CLOCK_KEY: msgspec.msgpack.encode(record)})
+        metadata.commit_transaction({}, {CLOCK_KEY: msgspec.msgpack.encode(record)})

@@ -1,4 +1,4 @@
-"""The coordinator's changes to the catalog, and the start of its history writer.
+"""The coordinator's changes to the catalog.
 
 Invariant: the definitions of sources and views change only by a stored request. A coordinator's own file
 supplies secrets, and the definitions of a pipeline that has none yet. So a takeover changes no view.
@@ -13,7 +13,6 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from crossfeed.cluster.catalog import is_planned_from, prune_catalog, reconcile_catalog
-from crossfeed.cluster.coordinator.history_writer import advance_history_continuously, delete_earlier_eras
 from crossfeed.cluster.coordinator.maintainer import Builds
 from crossfeed.cluster.damaged_builds import read_damaged_builds, replace_damaged_builds
 from crossfeed.cluster.node import RepeatedErrorLog
@@ -61,13 +60,6 @@ class CatalogOwner:
         return self._record.revision
 
     async def run(self, builds: Builds, handle_change: Callable[[], Awaitable[None]]) -> None:
-        """Maintain the catalog and the history record until this coordinator is fenced."""
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(advance_history_continuously(self._storage))
-            tasks.create_task(delete_earlier_eras(self._storage))
-            await self._maintain_catalog(builds, handle_change)
-
-    async def _maintain_catalog(self, builds: Builds, handle_change: Callable[[], Awaitable[None]]) -> None:
         """Keep the catalog in line with the requests, the sources' schemas and the builds' progress."""
 
         def get_views() -> ViewSnapshot:

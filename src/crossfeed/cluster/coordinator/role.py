@@ -8,6 +8,7 @@ from dataclasses import replace
 from crossfeed.cluster.apply import apply_coordinator_file
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.coordinator.catalog_owner import CatalogOwner
+from crossfeed.cluster.coordinator.history_writer import advance_history_continuously, delete_earlier_eras
 from crossfeed.cluster.coordinator.maintainer import Builds, ViewMaintainer
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.pacing import VersionQueue
@@ -35,6 +36,7 @@ from crossfeed.cluster.messages import (
     ViewReport,
 )
 from crossfeed.cluster.node import Node
+from crossfeed.cluster.recovery import is_view_object_of_earlier_era
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.cluster.settings_check import relay_settings_requests
 from crossfeed.cluster.upgrades import request_upgrade_repairs
@@ -106,6 +108,8 @@ class _ActiveCoordinator:
                 self._membership, self._storage.metadata, self._lease.epoch, lambda: self._catalog
             )
             tasks.create_task(serving.run())
+            tasks.create_task(advance_history_continuously(self._storage))
+            tasks.create_task(delete_earlier_eras(self._storage))
             tasks.create_task(self._clock.store_periodically(self._storage.metadata))
             await self._report_until_migrated()
             await asyncio.to_thread(
@@ -212,6 +216,7 @@ class _ActiveCoordinator:
             for build in removed & read_view_snapshot(self._storage.metadata).records.keys():
                 self._storage.metadata.delete(get_view_key(build))
             names = self._storage.objects.list_names(VIEW_RECORD_PREFIX)
+            names = [name for name in names if not is_view_object_of_earlier_era(name, self._storage.era)]
             prefixes = set(map(get_view_key, removed))
             self._storage.objects.delete([name for name in names if name.rpartition("/")[0] in prefixes])
 
