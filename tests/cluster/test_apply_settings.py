@@ -107,6 +107,16 @@ def test_password_of_a_source_rotates_in_a_file_but_not_in_a_variable(tmp_path):
             refused = run_command("apply", path, environment={"PASSWORD": "second-secret"})
             assert (refused.returncode, "sources.east.urls[0] differs" in refused.stdout) == (1, True)
 
+            write_config(tmp_path, {"east": url.replace("PASSWORD", "file:password")}, views)
+            for row_count, password in enumerate(["second-secret", "third/@secret"], 1):
+                rotate_password(password)
+                assert run_command("apply", path).returncode == 0
+                execute_sql(
+                    server.url,
+                    "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'reader'; "
+                    f"INSERT INTO orders VALUES ({row_count})",
+                )
+                pipeline.wait_for(lambda n=row_count: pipeline.query("SELECT count(*) FROM ids") == [(n,)])
             records = open_storage(load_config(path)).metadata.get_prefix("")
     for text in (refused.stdout, pipeline.log_path.read_text(), repr(records)):
         assert not any(part in text for part in ("first-secret", "second-secret", "third"))

@@ -33,6 +33,7 @@ from crossfeed.planner.references import find_references
 from crossfeed.serving.sql.postgres.programs import locate_programs
 from crossfeed.serving.sql.postgres.server import PostgresServer
 from crossfeed.serving.wire.startup import Authenticator
+from crossfeed.sources.rate_limit import share_query_budgets
 from crossfeed.storage.export_record import read_export_records
 from crossfeed.storage.marker import check_marker
 from crossfeed.storage.pipeline_storage import (
@@ -90,6 +91,8 @@ def check_pipeline(config: Config) -> list[CheckResult]:
         if problem := find_compaction_problem(config):  # No error, since etcd may compact by itself.
             metadata_result.detail += f". Warning: {problem}"
     _add_default_hint(metadata_result, "Check metadata.urls, and that a majority of etcd's members run.")
+    if storage:
+        share_query_budgets(storage)
     pipeline_id = storage.pipeline_id if storage else create_pipeline_id()
     storage_result = _check_storage(config, pipeline_id)
     if storage and catalog.definitions and not storage_result.errors:

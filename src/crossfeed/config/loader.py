@@ -19,7 +19,7 @@ from crossfeed.model.errors import ConfigError, ConfigErrorGroup, ProblemList
 
 _MAX_FILE_SIZE = 8 << 20
 _MAX_ERROR_COUNT = 20
-_VARIABLE_PATTERN = re.compile(r"\$\{([A-Za-z_][A-Za-z0-9_]*)\}")
+_VARIABLE_PATTERN = re.compile(r"\$\{(?:([A-Za-z_][A-Za-z0-9_]*)|file:([^}]+))\}")
 _URL_UP_TO_PASSWORD_PATTERN = re.compile(r"[a-z+]+://[^:@/]*:")
 _URL_UP_TO_PARAMETER_PATTERN = re.compile(r"[a-z+]+://.*[?&]\w*password=", re.IGNORECASE)
 _PERCENT_ENCODED_PATTERN = re.compile(r'[^!-~]|["#%<>?\\^`{|}]')
@@ -39,7 +39,7 @@ def load_config(path: Path) -> Config:
         document = tomllib.loads(text)
         if not document:
             raise ConfigError(f"{path} has no settings", "`crossfeed init URL...` writes a starting file.")
-        document = expand_variables(document, "")
+        document = expand_variables(document, "", path.parent)
         config = Config.model_validate(document)
         config.cluster.read_secret()
         config._path = path.absolute()
@@ -82,24 +82,27 @@ def _suggest_syntax_fix(text: str, error: tomllib.TOMLDecodeError) -> str | None
     return None
 
 
-def expand_variables(value: Any, key_path: str) -> Any:
-    """Replace `${NAME}` in every string except view SQL. A URL's password is percent-encoded."""
+def expand_variables(value: Any, key_path: str, directory: Path = Path()) -> Any:
+    """Replace `${NAME}` and `${file:PATH}` in every string except view SQL.
+
+    A URL's password is percent-encoded. A relative `PATH` is relative to `directory`.
+    """
     if key_path.startswith("views.") and key_path.endswith(".sql") and isinstance(value, str):
         return value
     if isinstance(value, dict):
         expanded, problems = {}, ProblemList()
         for key, item in value.items():
             with problems.collect():
-                expanded[key] = expand_variables(item, f"{key_path}.{key}" if key_path else key)
+                expanded[key] = expand_variables(item, f"{key_path}.{key}" if key_path else key, directory)
         problems.raise_errors()
         return expanded
     if isinstance(value, list):
-        return [expand_variables(item, key_path) for item in value]
+        return [expand_variables(item, key_path, directory) for item in value]
     if not isinstance(value, str):
         return value
 
     def get_replacement(match: re.Match[str]) -> str:
-        if match[1] not in os.environ:
+        if match[1] and match[1] not in os.environ:
             raise ConfigError(
                 f"{key_path} uses the environment variable {match[1]}, which is not set",
                 f"Run `export {match[1]}=...` first.",
@@ -107,9 +110,23 @@ def expand_variables(value: Any, key_path: str) -> Any:
         before, after = value[: match.start()], value[match.end() :]
         is_in_user_info = _URL_UP_TO_PASSWORD_PATTERN.fullmatch(before) and after.startswith("@")
         is_password = is_in_user_info or _URL_UP_TO_PARAMETER_PATTERN.fullmatch(before)
-        return quote(os.environb[match[1].encode()], safe="") if is_password else os.environ[match[1]]
+        text = os.environ[match[1]] if match[1] else _read_secret_file(directory, match[2], key_path)
+        return quote(os.fsencode(text), safe="") if is_password else text
 
     return _VARIABLE_PATTERN.sub(get_replacement, value)
+
+
+def _read_secret_file(directory: Path, name: str, key_path: str) -> str:
+    """Return the file's text, without a BOM and trailing line breaks. No message quotes any of it."""
+    try:
+        if text := (directory / Path(name).expanduser()).read_text(encoding="utf-8-sig").rstrip("\r\n"):
+            return text
+        problem = "is empty"
+    except UnicodeDecodeError:
+        problem = "is not UTF-8 text"
+    except (OSError, RuntimeError, ValueError) as error:
+        problem = f"cannot be read: {getattr(error, 'strerror', error)}"
+    raise ConfigError(f"{key_path} uses the file {directory / name}, which {problem}")
 
 
 def _resolve_paths(config: Config, config_path: Path) -> Config:
