@@ -1,19 +1,24 @@
 """The position of a view that is edited to read another Delta table."""
 
 import json
+import subprocess
+import sys
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from crossfeed.cli.status import fetch_status
+from crossfeed.cluster.catalog import store_catalog
 from crossfeed.cluster.messages import HeadRead
 from crossfeed.config.loader import load_config
 from crossfeed.model.position_scopes import PositionScope
 from crossfeed.model.positions import Position
 from crossfeed.serving.sql.wait_target import WaitTarget
 from crossfeed.serving.store.build_reports import BuildReports
+from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.storage.records import Cursor, ShardId, ViewRecord
+from crossfeed.storage.records import CATALOG_KEY, Catalog, Cursor, ShardId, ViewRecord, read_catalog
 from tests.export.readers import open_table
 from tests.rebuild.support import ObservedPipeline
 from tests.sources.delta.lake import Lake, build_rates
@@ -104,3 +109,27 @@ def test_raised_generation_does_not_end_a_wait_for_a_new_log(position, head_gene
 
     assert status.shards[0].generation == 2
     assert target.is_reached(views, {shard_id: HeadRead(head_generation, 5)}) == is_reached
+
+
+def test_drop_of_a_view_from_an_earlier_release_keeps_its_tables(tmp_path):
+    def store_view(version):
+        path.write_text(CONFIG + VIEW.format(name="edited", columns="id", version=version))
+        config = load_config(path)
+        store_catalog(config, storage := open_storage(config))
+        return storage
+
+    def remove_scopes(catalog):
+        definitions = tuple(replace(item, position_scopes=None) for item in catalog.definitions)
+        return replace(catalog, definitions=definitions, position_scopes={})
+
+    lake, path = Lake(tmp_path / "lake"), tmp_path / "crossfeed.toml"
+    for version in range(4):
+        lake.create(build_rates([0]), f"v{version}")
+    storage = store_view(3)
+    OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, remove_scopes)
+    command = [sys.executable, "-m", "crossfeed", "drop", path, "--view", "edited", "--yes"]
+    subprocess.run(command, check=True)
+    store_view(2)
+    assert read_catalog(storage.metadata).definitions[-1].position_scopes == {
+        "warehouse": PositionScope(("v2",), 1)
+    }

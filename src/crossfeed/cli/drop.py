@@ -22,6 +22,7 @@ from crossfeed.cluster.capture.url_files import UrlFiles
 from crossfeed.cluster.clock import CLOCK_KEY
 from crossfeed.cluster.damaged_builds import DAMAGED_BUILDS_KEY
 from crossfeed.cluster.lease import LEASE_DURATION
+from crossfeed.cluster.position_scopes import assign_position_scopes
 from crossfeed.cluster.recovery import recover_if_outdated
 from crossfeed.cluster.source_catalog import SourceCatalog
 from crossfeed.config.pipeline import Config
@@ -107,7 +108,7 @@ def drop_stored_state(
             recover_if_outdated(storage)
     else:
         recover_if_outdated(storage)
-    _drop_views(storage, view_name, is_permanent=view_name not in config.views)
+    _drop_views(config, storage, view_name)
     _release_shards(config, storage, _list_unread_shards(storage), abandoned_sources)
     if view_name is None:
         _delete_pipeline(config, storage)
@@ -197,9 +198,11 @@ def _check_stopped(config: Config, storage: PipelineStorage) -> None:
             )
 
 
-def _drop_views(storage: PipelineStorage, view_name: str | None, is_permanent: bool) -> None:
+def _drop_views(config: Config, storage: PipelineStorage, view_name: str | None) -> None:
+    is_permanent = view_name not in config.views
+
     def remove_definitions(stored: Catalog | None) -> Catalog:
-        catalog = stored or Catalog()
+        catalog = assign_position_scopes(stored or Catalog(), config)
         kept = tuple(item for item in catalog.definitions if view_name not in (None, item.name))
         applied = catalog.applied if view_name else None
         if applied and is_permanent:
