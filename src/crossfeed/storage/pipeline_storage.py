@@ -144,6 +144,12 @@ def _check_not_lost(config: Config) -> None:
     """Refuse to take a pipeline that the metadata store lacks for a new one."""
     _check_metadata_file(config)
     own_location = format_metadata_location(config)
+    try:
+        marker_locations = read_marker_locations(config.storage)
+    except TransientError:
+        if config.metadata:
+            raise
+        marker_locations = {}  # The id file shows a lost metadata file too.
     problems = [
         (
             f"{config.local_directory} has no pipeline, but {path} names pipeline {item.pipeline_id}",
@@ -160,7 +166,7 @@ def _check_not_lost(config: Config) -> None:
             f"another storage.url. If `drop` does not find it, delete {config.storage.url}/{pipeline_id}",
             pipeline_id,
         )
-        for pipeline_id, location in read_marker_locations(config.storage).items()
+        for pipeline_id, location in marker_locations.items()
         # An etcd that replaces a lost one may have other URLs.
         if location == own_location
         or (config.metadata and location.startswith(f"{config.metadata.prefix} in "))
