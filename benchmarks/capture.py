@@ -29,10 +29,10 @@ import typer
 from log_ceilings import copy_slot, time_postgres_log
 from pipeline_shapes import ORDER_COLUMNS, POSTGRES_SETTINGS, WIDE_COLUMNS, run_pgbench
 
-from crossfeed.cluster.catalog import store_catalog
+from crossfeed.catalog.reconciliation import store_catalog
 from crossfeed.config.loader import load_config
 from crossfeed.sources.base import SessionRequest
-from crossfeed.sources.postgres.transactions import parse_lsn
+from crossfeed.sources.postgres.client.transactions import parse_lsn
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import open_storage

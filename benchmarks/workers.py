@@ -24,13 +24,13 @@ import psutil
 import typer
 from worker_workloads import DEFINITIONS, CsvWorkload, Workload
 
-from crossfeed.cluster import messages
-from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY
-from crossfeed.cluster.network import Network
-from crossfeed.cluster.stored_flat_view import StoredFlatView
+from crossfeed.cluster.runtime.lease import COORDINATOR_LEASE_KEY
+from crossfeed.cluster.stored_rows.stored_flat_view import StoredFlatView
+from crossfeed.cluster.transport import messages
+from crossfeed.cluster.transport.connection import Connection
+from crossfeed.cluster.transport.network import Network
 from crossfeed.config.loader import load_config
-from crossfeed.engine.layout import build_stored_view
+from crossfeed.engine.relations.layout import build_stored_view
 from crossfeed.engine.step import Step
 from crossfeed.model.addresses import Address
 from crossfeed.model.changes import Changes

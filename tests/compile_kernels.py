@@ -13,7 +13,7 @@ from crossfeed.config.pipeline import GatewayConfig
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.warmup import compile_serving_kernels
 from crossfeed.sources.mongodb import raw_bson
-from crossfeed.sources.postgres import kernels
+from crossfeed.sources.postgres.values import kernels
 
 
 def compile_gateway_kernels():

@@ -9,16 +9,16 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from crossfeed.cluster.coordinator.access import AccessController
-from crossfeed.cluster.coordinator.eviction import EvictionSchedule
-from crossfeed.cluster.coordinator.membership import Membership
-from crossfeed.cluster.coordinator.scheduling import Scheduler
-from crossfeed.cluster.coordinator.segment_cache import SegmentCache
-from crossfeed.cluster.messages import CaptureReport, LookUpRows
-from crossfeed.cluster.network import Network
-from crossfeed.cluster.node import ignore_message
+from crossfeed.cluster.coordinator.access_paths.controller import AccessController
+from crossfeed.cluster.coordinator.access_paths.eviction import EvictionSchedule
+from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.coordinator.steps.scheduling import Scheduler
+from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
+from crossfeed.cluster.runtime.node import ignore_message
+from crossfeed.cluster.transport.messages import CaptureReport, LookUpRows
+from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig, Config
-from crossfeed.engine.relation import Slice
+from crossfeed.engine.relations.relation import Slice
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.addresses import Address
 from crossfeed.model.changes import Changes
@@ -280,7 +280,7 @@ def test_mirror_is_widened_if_ddl_keeps_invalidating_new_snapshots(build, monkey
             raise TableAlteredError("the cause")
 
     monkeypatch.setattr(
-        "crossfeed.cluster.coordinator.membership.time", SimpleNamespace(monotonic=lambda: now)
+        "crossfeed.cluster.coordinator.nodes.membership.time", SimpleNamespace(monotonic=lambda: now)
     )
     [table] = build.definition.get_tables_by_shard()[ERP]
     for lookup in lookups:

@@ -4,8 +4,8 @@ import asyncio
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.coordinator.membership import Membership
-from crossfeed.cluster.messages import CaptureReport
+from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.transport.messages import CaptureReport
 from crossfeed.config.loader import load_config
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import open_storage

@@ -6,8 +6,8 @@ import time
 import pytest
 
 from crossfeed.cluster.capture.heads import HeadService
-from crossfeed.cluster.clock import CoordinatorClock
-from crossfeed.cluster.messages import HeadRead
+from crossfeed.cluster.runtime.clock import CoordinatorClock
+from crossfeed.cluster.transport.messages import HeadRead
 from crossfeed.model.errors import TransientError
 from crossfeed.model.status import LAGGING_THRESHOLD
 from crossfeed.storage.metadata_store import SqliteMetadataStore
@@ -38,7 +38,7 @@ def test_successor_whose_unix_time_is_earlier_continues_the_clock(
     previous.take_over(metadata)
     monkeypatch.setattr(time, "time", lambda: get_real_time() - step_seconds)
     if successor_kind != "same boot":
-        monkeypatch.setattr("crossfeed.cluster.clock._read_boot_id", lambda: "other")
+        monkeypatch.setattr("crossfeed.cluster.runtime.clock._read_boot_id", lambda: "other")
     assert CoordinatorClock.from_record(metadata, is_lower_bound=True).get_time() < get_real_time() + 0.1
     successor = CoordinatorClock.from_record(metadata)
     if successor_kind == "standby":

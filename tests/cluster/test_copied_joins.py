@@ -3,8 +3,8 @@
 import pytest
 
 from crossfeed.cluster.capture.retention import register_table_events
-from crossfeed.cluster.coordinator.scheduling import Scheduler
-from crossfeed.cluster.coordinator.segment_cache import SegmentCache
+from crossfeed.cluster.coordinator.steps.scheduling import Scheduler
+from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.stored_view import StoredView
 from crossfeed.sources.base import list_pair_keys

@@ -1,10 +1,10 @@
 import msgspec
 import pytest
 
-from crossfeed.cluster.apply import apply_coordinator_file
-from crossfeed.cluster.catalog import store_catalog
+from crossfeed.catalog.reconciliation import store_catalog
+from crossfeed.cluster.configuration.apply import apply_coordinator_file
+from crossfeed.cluster.configuration.reload import ConfigWatcher
 from crossfeed.cluster.coordinator.catalog_owner import CatalogOwner
-from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.config.definitions import UNKNOWN_URL, Definitions, extract_definitions, merge_definitions
 from crossfeed.config.loader import load_config
 from crossfeed.storage.definition_records import read_request_state

@@ -2,12 +2,12 @@ import asyncio
 
 import pytest
 
-from crossfeed.cluster.connection import PeerUnreachableError
-from crossfeed.cluster.messages import Attempt, ReplicaId, RunStep
-from crossfeed.cluster.network import Network
+from crossfeed.cluster.transport.connection import PeerUnreachableError
+from crossfeed.cluster.transport.messages import Attempt, ReplicaId, RunStep
+from crossfeed.cluster.transport.network import Network
 from crossfeed.cluster.worker.exchange import Exchange
 from crossfeed.config.pipeline import ClusterConfig
-from crossfeed.engine.routing import Round
+from crossfeed.engine.distribution.routing import Round
 from crossfeed.engine.step import Step
 from crossfeed.model.addresses import Address
 from crossfeed.storage.manifest import ManifestRef

@@ -5,11 +5,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from crossfeed.cluster.connection import PeerUnreachableError
-from crossfeed.cluster.coordinator.membership import Membership, Worker
-from crossfeed.cluster.coordinator.step_runner import run_step
-from crossfeed.cluster.coordinator.stragglers import StragglerDetector
-from crossfeed.cluster.messages import Attempt, NodeProbed, ProbeNode, ReplicaId, RunStep
+from crossfeed.cluster.coordinator.nodes.membership import Membership, Worker
+from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
+from crossfeed.cluster.coordinator.steps.step_runner import run_step
+from crossfeed.cluster.transport.connection import PeerUnreachableError
+from crossfeed.cluster.transport.messages import Attempt, NodeProbed, ProbeNode, ReplicaId, RunStep
 from crossfeed.engine.step import Step
 from crossfeed.model.addresses import Address
 from crossfeed.storage.manifest import ManifestRef

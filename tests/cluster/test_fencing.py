@@ -2,10 +2,10 @@ import asyncio
 
 import pytest
 
-from crossfeed.cluster.coordinator.membership import Membership
-from crossfeed.cluster.coordinator.query_nodes import QueryNodeCoordinator
-from crossfeed.cluster.lease import COORDINATOR_FENCE_KEY
-from crossfeed.cluster.messages import QueryNodeReport
+from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.coordinator.nodes.query_nodes import QueryNodeCoordinator
+from crossfeed.cluster.runtime.lease import COORDINATOR_FENCE_KEY
+from crossfeed.cluster.transport.messages import QueryNodeReport
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import FencedError
 from crossfeed.storage.fencing import FencedMetadataStore

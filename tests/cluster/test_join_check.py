@@ -5,11 +5,11 @@ from types import SimpleNamespace
 import pyarrow as pa
 import pytest
 
-from crossfeed.cluster.verification.database import open_scratch_database
-from crossfeed.cluster.verification.join_check import compare_with_join
 from crossfeed.model.schema import Column, TableDescription, TableSchema, build_arrow_schema
 from crossfeed.planner.planner import plan_view
 from crossfeed.storage.records import ViewDefinition
+from crossfeed.verification.database import open_scratch_database
+from crossfeed.verification.join_check import compare_with_join
 
 COLUMNS = (Column("id", "BIGINT"), Column("name", "VARCHAR"), Column("tags", "INTEGER[]"))
 ROWS = {

@@ -3,7 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from crossfeed.cluster.lease import Lease, is_partition_reported, report_partition
+from crossfeed.cluster.runtime.lease import Lease, is_partition_reported, report_partition
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore

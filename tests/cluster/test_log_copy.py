@@ -5,13 +5,13 @@ from contextlib import closing
 
 import msgspec
 
-from crossfeed.cluster.verification.log_copy import LogCopy
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.storage.metadata_store import ABSENT, SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import CaptureRecord, Cursor
 from crossfeed.storage.segments import Stream
+from crossfeed.verification.log_copy import LogCopy
 from tests.cluster.test_work_bounds import ERP, TABLES, write_stream
 
 

@@ -6,7 +6,7 @@ import threading
 from msgspec.structs import replace
 
 from crossfeed.cluster.capture.lookups import _THREAD_COUNT, LookupService
-from crossfeed.cluster.messages import LookUpRows
+from crossfeed.cluster.transport.messages import LookUpRows
 from crossfeed.model.positions import Position
 from crossfeed.sources.metering import EgressMeter
 from tests.cluster.test_work_bounds import ERP, TABLES

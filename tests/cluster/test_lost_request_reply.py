@@ -1,6 +1,6 @@
 """A request whose write takes effect without a reply."""
 
-from crossfeed.cluster.apply import record_refusal
+from crossfeed.cluster.configuration.apply import record_refusal
 from crossfeed.config.definitions import extract_definitions
 from crossfeed.config.loader import load_config
 from crossfeed.model.errors import TransientError

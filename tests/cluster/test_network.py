@@ -4,9 +4,9 @@ import subprocess
 import pyarrow as pa
 import pytest
 
-from crossfeed.cluster.messages import CompactorHello, Done, FragmentDone, StepDone
-from crossfeed.cluster.network import Network
-from crossfeed.cluster.node import ignore_message, wait_for_event
+from crossfeed.cluster.runtime.node import ignore_message, wait_for_event
+from crossfeed.cluster.transport.messages import CompactorHello, Done, FragmentDone, StepDone
+from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import SECRET_VARIABLE, ClusterConfig, Config, MetadataConfig, StorageConfig
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, DataError, TransientError

@@ -3,7 +3,7 @@ from contextlib import AsyncExitStack
 
 import pytest
 
-from crossfeed.cluster.coordinator.pacing import VersionPacer, VersionQueue
+from crossfeed.cluster.coordinator.steps.pacing import VersionPacer, VersionQueue
 
 
 @pytest.mark.parametrize("interval", [0.01, 0.2, 30])

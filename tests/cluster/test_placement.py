@@ -6,9 +6,13 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from crossfeed.cluster.coordinator.membership import Membership
-from crossfeed.cluster.coordinator.placement import get_single_range_limit, is_resize_useful, place_ranges
-from crossfeed.cluster.messages import ReplicaId, WorkerHello
+from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.coordinator.nodes.placement import (
+    get_single_range_limit,
+    is_resize_useful,
+    place_ranges,
+)
+from crossfeed.cluster.transport.messages import ReplicaId, WorkerHello
 from crossfeed.model.addresses import Address
 
 worker_lists = st.lists(st.sampled_from("abcdefgh"), min_size=1, unique=True)

@@ -15,7 +15,7 @@ from tests.waiting import wait_until
 PROGRAM = """
 import sys
 from pathlib import Path
-from crossfeed.cluster.source_catalog import SourceCatalog
+from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.config.loader import load_config
 from crossfeed.sources.rate_limit import share_query_budgets
 from crossfeed.storage.pipeline_storage import open_storage

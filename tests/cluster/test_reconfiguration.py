@@ -6,8 +6,8 @@ import pyarrow as pa
 import pytest
 from deltalake import write_deltalake
 
-from crossfeed.cluster.catalog import find_reconfigured_mirrors, plan_build
-from crossfeed.cluster.source_catalog import SourceCatalog
+from crossfeed.catalog.reconciliation import find_reconfigured_mirrors, plan_build
+from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.config.pipeline import Config
 from crossfeed.storage.records import ShardId
 from tests.cli.support import execute_sql, write_config

@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import pyarrow as pa
 
-from crossfeed.cluster.verification.replay_check import find_wrong_logged_rows
 from crossfeed.model.changes import Changes
 from crossfeed.model.schema import Column, TableSchema
+from crossfeed.verification.replay_check import find_wrong_logged_rows
 
 TABLE = TableSchema("crm", "tiers", (Column("id", "BIGINT"), Column("points", "BIGINT")), ("id",))
 

@@ -3,7 +3,7 @@
 import pyarrow as pa
 import pytest
 
-from crossfeed.cluster.messages import Attempt, ReplicaId, RunStep
+from crossfeed.cluster.transport.messages import Attempt, ReplicaId, RunStep
 from crossfeed.cluster.worker.replica import Replica
 from crossfeed.columnar.hash_index import HashIndex
 from crossfeed.engine.step import Step

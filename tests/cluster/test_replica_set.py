@@ -7,11 +7,11 @@ from collections import Counter
 
 import pytest
 
-from crossfeed.cluster.connection import PeerUnreachableError
-from crossfeed.cluster.coordinator.membership import Membership
-from crossfeed.cluster.coordinator.replica_set import ReplicaSet
-from crossfeed.cluster.messages import Done, ReleaseReplica, ReplicaId, WorkerHello
-from crossfeed.cluster.network import Network
+from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.coordinator.nodes.replica_set import ReplicaSet
+from crossfeed.cluster.transport.connection import PeerUnreachableError
+from crossfeed.cluster.transport.messages import Done, ReleaseReplica, ReplicaId, WorkerHello
+from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.addresses import Address
 from crossfeed.storage.manifest import ManifestRef

@@ -5,8 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from crossfeed.cluster.capture.retention import register_table_events
-from crossfeed.cluster.coordinator.scheduling import STEP_SIZE_PER_RANGE, Scheduler
-from crossfeed.cluster.coordinator.segment_cache import SegmentCache
+from crossfeed.cluster.coordinator.steps.scheduling import STEP_SIZE_PER_RANGE, Scheduler
+from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
 from crossfeed.model.changes import Changes
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.stored_view import StoredView

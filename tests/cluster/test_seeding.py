@@ -3,11 +3,11 @@
 import asyncio
 from contextlib import suppress
 
-from crossfeed.cluster.coordinator.membership import Membership
-from crossfeed.cluster.coordinator.seeding import _copy_ranges
-from crossfeed.cluster.messages import CopyMirror, MirrorCopied
-from crossfeed.cluster.network import Network
-from crossfeed.cluster.node import ignore_message
+from crossfeed.cluster.coordinator.builds.initial_copies import _copy_ranges
+from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.runtime.node import ignore_message
+from crossfeed.cluster.transport.messages import CopyMirror, MirrorCopied
+from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError

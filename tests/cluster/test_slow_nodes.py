@@ -7,13 +7,13 @@ import threading
 
 import pytest
 
-from crossfeed.cluster.coordinator.membership import Membership, Worker
-from crossfeed.cluster.coordinator.stragglers import StragglerDetector
-from crossfeed.cluster.health import measure_delay
-from crossfeed.cluster.lease import Lease, get_min_tenure
-from crossfeed.cluster.messages import NodeProbed, ProbeNode, ReplicaActivity, ReplicaId
-from crossfeed.cluster.network import Network
-from crossfeed.cluster.node import ignore_message
+from crossfeed.cluster.coordinator.nodes.membership import Membership, Worker
+from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
+from crossfeed.cluster.runtime.health import measure_delay
+from crossfeed.cluster.runtime.lease import Lease, get_min_tenure
+from crossfeed.cluster.runtime.node import ignore_message
+from crossfeed.cluster.transport.messages import NodeProbed, ProbeNode, ReplicaActivity, ReplicaId
+from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.addresses import Address
 from crossfeed.storage.etcd import EtcdMetadataStore

@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from crossfeed.cluster.capture.role import _ActiveCapture
-from crossfeed.cluster.lease import get_lease_duration
+from crossfeed.cluster.runtime.lease import get_lease_duration
 from crossfeed.config.pipeline import Config
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.records import LeaseRecord

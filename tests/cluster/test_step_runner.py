@@ -4,11 +4,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from crossfeed.cluster.connection import PeerUnreachableError
-from crossfeed.cluster.coordinator.membership import Membership, Worker
-from crossfeed.cluster.coordinator.step_runner import SlowWorkerError, StoreWaitError, run_step
-from crossfeed.cluster.coordinator.stragglers import StragglerDetector
-from crossfeed.cluster.messages import (
+from crossfeed.cluster.coordinator.nodes.membership import Membership, Worker
+from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
+from crossfeed.cluster.coordinator.steps.step_runner import SlowWorkerError, StoreWaitError, run_step
+from crossfeed.cluster.runtime.node import ignore_message
+from crossfeed.cluster.transport.connection import PeerUnreachableError
+from crossfeed.cluster.transport.messages import (
     Attempt,
     GroupStepDone,
     NodeProbed,
@@ -19,8 +20,7 @@ from crossfeed.cluster.messages import (
     RunStep,
     StepDone,
 )
-from crossfeed.cluster.network import Network
-from crossfeed.cluster.node import ignore_message
+from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.engine.step import Step
 from crossfeed.model.addresses import Address
@@ -56,7 +56,7 @@ async def run_on_workers(
 
 def test_fallback_worker_has_a_longer_timeout(monkeypatch):
     assert asyncio.run(run_on_workers([0.1, 9.0], is_fallback=True)) == [0, 1]
-    monkeypatch.setattr("crossfeed.cluster.coordinator.step_runner._FALLBACK_TIMEOUT", 0.0)
+    monkeypatch.setattr("crossfeed.cluster.coordinator.steps.step_runner._FALLBACK_TIMEOUT", 0.0)
     with pytest.raises(SlowWorkerError):
         asyncio.run(run_on_workers([0.1, 9.0], is_fallback=True))
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from crossfeed.cluster.coordinator.scheduling import Schedule, StepInput
-from crossfeed.cluster.coordinator.step_splitting import split_backfill_step
+from crossfeed.cluster.coordinator.steps.scheduling import Schedule, StepInput
+from crossfeed.cluster.coordinator.steps.step_splitting import split_backfill_step
 from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.local_steps import run_local_step
 from crossfeed.engine.step import Step

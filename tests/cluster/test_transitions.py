@@ -4,9 +4,14 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from crossfeed.cluster.coordinator.gaps import Gap
-from crossfeed.cluster.coordinator.transitions import BuildState, has_changed, publish_build, request_repairs
-from crossfeed.engine.layout import build_stored_view
+from crossfeed.cluster.coordinator.builds.gaps import Gap
+from crossfeed.cluster.coordinator.builds.transitions import (
+    BuildState,
+    has_changed,
+    publish_build,
+    request_repairs,
+)
+from crossfeed.engine.relations.layout import build_stored_view
 from crossfeed.model.positions import Position
 from crossfeed.storage.records import Cursor, ShardId, ViewRecord
 from tests.planner.catalog import plan_sql

@@ -2,7 +2,7 @@
 
 import pytest
 
-from crossfeed.cluster.source_types import find_retyped_mirrors
+from crossfeed.catalog.source_types import find_retyped_mirrors
 from crossfeed.model.schema import Column, TableDescription, TableSchema
 from crossfeed.model.types import SourceType
 from tests.planner.catalog import plan_sql

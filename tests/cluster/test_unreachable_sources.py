@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from crossfeed.cluster.source_catalog import SourceCatalog
+from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.model.errors import TransientError
 from tests.cluster.test_reconfiguration import build_config
 from tests.planner.catalog import build_table

@@ -8,15 +8,15 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from crossfeed.cluster.coordinator.access import AccessController, StepAccess
-from crossfeed.cluster.coordinator.attempts import PlannedVersion, VersionChain
-from crossfeed.cluster.coordinator.membership import Membership, Worker
-from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
-from crossfeed.cluster.coordinator.scheduling import Schedule
-from crossfeed.cluster.coordinator.stragglers import StragglerDetector
-from crossfeed.cluster.coordinator.transitions import BuildState
-from crossfeed.cluster.coordinator.view_store import ViewStore, open_view_record
-from crossfeed.cluster.messages import ReplicaId, StepDone
+from crossfeed.cluster.coordinator.access_paths.controller import AccessController, StepAccess
+from crossfeed.cluster.coordinator.builds.transitions import BuildState
+from crossfeed.cluster.coordinator.commits.view_store import ViewStore, open_view_record
+from crossfeed.cluster.coordinator.nodes.membership import Membership, Worker
+from crossfeed.cluster.coordinator.nodes.replica_set import ReplicaSet, ReplicaState
+from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
+from crossfeed.cluster.coordinator.steps.attempts import PlannedVersion, VersionChain
+from crossfeed.cluster.coordinator.steps.scheduling import Schedule
+from crossfeed.cluster.transport.messages import ReplicaId, StepDone
 from crossfeed.config.pipeline import ClusterConfig, Config
 from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.errors import TransientError

@@ -2,8 +2,8 @@ import asyncio
 
 import msgspec
 
-from crossfeed.cluster.messages import ViewsRead
-from crossfeed.cluster.view_relay import ViewFollower, ViewRelay
+from crossfeed.cluster.transport.messages import ViewsRead
+from crossfeed.cluster.transport.view_relay import ViewFollower, ViewRelay
 from crossfeed.model.errors import TransientError
 from crossfeed.model.positions import Position
 from crossfeed.model.stored_view import StoredView

@@ -6,11 +6,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from crossfeed.cluster.coordinator.membership import Membership
-from crossfeed.cluster.coordinator.view_store import ViewStore, open_view_record
-from crossfeed.cluster.messages import LayersMerged
-from crossfeed.cluster.network import Network
-from crossfeed.cluster.node import ignore_message
+from crossfeed.cluster.coordinator.commits.view_store import ViewStore, open_view_record
+from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.runtime.node import ignore_message
+from crossfeed.cluster.transport.messages import LayersMerged
+from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig, Config
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError

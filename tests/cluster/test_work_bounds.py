@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from crossfeed.cluster.capture.lookups import LookupService
-from crossfeed.cluster.coordinator.scheduling import STEP_SIZE_PER_RANGE, Scheduler
-from crossfeed.cluster.coordinator.segment_cache import SegmentCache
-from crossfeed.cluster.messages import LookUpRows
+from crossfeed.cluster.coordinator.steps.scheduling import STEP_SIZE_PER_RANGE, Scheduler
+from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
+from crossfeed.cluster.transport.messages import LookUpRows
 from crossfeed.model.changes import Changes
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.stored_view import StoredView
@@ -58,7 +58,7 @@ def test_reply_to_a_lookup_of_one_key_is_no_larger_than_a_step():
 
 @expect_failure("a step that adds rows to a join's right side is not split")
 def test_backfill_step_holds_a_bounded_part_of_a_large_join_result(monkeypatch):
-    monkeypatch.setattr("crossfeed.engine.relation._MAX_BATCH_PAIR_COUNT", 1000)
+    monkeypatch.setattr("crossfeed.engine.relations.relation._MAX_BATCH_PAIR_COUNT", 1000)
     view = RatedOrders(NON_DIMENSION_SQL)
     view.apply_rows("orders", [(key, 1, key) for key in range(100)])
     assert view.apply_rows("rates", [(key, 2, "gold", 1) for key in range(100)]) <= 1000

@@ -6,9 +6,9 @@ import pyarrow as pa
 
 from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.flat_view import FlatView
-from crossfeed.engine.layout import build_layout, build_stored_view
 from crossfeed.engine.local_steps import run_local_step
-from crossfeed.engine.relation import UNCHANGED
+from crossfeed.engine.relations.layout import build_layout, build_stored_view
+from crossfeed.engine.relations.relation import UNCHANGED
 from crossfeed.engine.step import Step
 from crossfeed.model.deltas import Delta, get_key_names
 from crossfeed.model.hot_keys import advance_hot_keys

@@ -11,8 +11,8 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from crossfeed.engine.expressions import ExpressionEvaluator, PredicateFilter
-from crossfeed.engine.partial_mirror import PartialAccess
-from crossfeed.engine.relation import UNCHANGED, Slice
+from crossfeed.engine.mirrors.partial_mirror import PartialAccess
+from crossfeed.engine.relations.relation import UNCHANGED, Slice
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.changes import Changes, Operation, concatenate_changes
 from crossfeed.model.errors import TransientError

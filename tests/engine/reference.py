@@ -3,11 +3,11 @@
 from collections import Counter
 from types import SimpleNamespace
 
-from crossfeed.cluster.verification.database import open_scratch_database
-from crossfeed.cluster.verification.join_check import compare_with_join
 from crossfeed.model.private_database import Optimizer, open_database
 from crossfeed.model.schema import Column
 from crossfeed.model.types import get_carried_type, quote_identifier
+from crossfeed.verification.database import open_scratch_database
+from crossfeed.verification.join_check import compare_with_join
 
 
 class ReferenceDatabase:

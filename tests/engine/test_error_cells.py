@@ -9,8 +9,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 
-from crossfeed.engine.partial_mirror import PartialAccess
-from crossfeed.engine.relation import Slice
+from crossfeed.engine.mirrors.partial_mirror import PartialAccess
+from crossfeed.engine.relations.relation import Slice
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.cell_errors import CellError, get_error_column_name
 from crossfeed.model.changes import Changes

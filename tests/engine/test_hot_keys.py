@@ -8,10 +8,10 @@ import pyarrow as pa
 import pytest
 
 from crossfeed.columnar.hashing import hash_columns
-from crossfeed.engine.hot_keys import MAX_COPIED_ROW_COUNT
-from crossfeed.engine.partial_mirror import PartialAccess
-from crossfeed.engine.partitioning import find_spreadable_relations
-from crossfeed.engine.relation import Slice
+from crossfeed.engine.distribution.hot_keys import MAX_COPIED_ROW_COUNT
+from crossfeed.engine.distribution.partitioning import find_spreadable_relations
+from crossfeed.engine.mirrors.partial_mirror import PartialAccess
+from crossfeed.engine.relations.relation import Slice
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.planner.access import add_reductions

@@ -3,7 +3,7 @@
 import pytest
 
 from crossfeed.columnar.indexed_table import IndexedTable
-from crossfeed.engine import relation
+from crossfeed.engine.relations import relation
 from tests.engine.literal_tables import LiteralTables, count_view_rows
 from tests.planner.catalog import build_table
 

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from crossfeed.engine.tuple_evaluator import TupleEvaluator
+from crossfeed.engine.joins.tuple_evaluator import TupleEvaluator
 from crossfeed.model.changes import Changes, Operation
 from tests.engine.literal_tables import LiteralTables, count_view_rows
 from tests.engine.local_cluster import LocalCluster
@@ -148,8 +148,10 @@ def generate_changes(mirror, random, error_probability):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_rows_and_blocking_equal_those_without_the_limit(seed, name, monkeypatch):
     random = Random(f"{name} {seed}")
-    monkeypatch.setattr("crossfeed.engine.relation._MAX_BATCH_PAIR_COUNT", random.choice([200, 10**6]))
-    monkeypatch.setattr("crossfeed.engine.limited_join._MAX_EXCESS_RESULT_COUNT", random.choice([1, 3]))
+    monkeypatch.setattr(
+        "crossfeed.engine.relations.relation._MAX_BATCH_PAIR_COUNT", random.choice([200, 10**6])
+    )
+    monkeypatch.setattr("crossfeed.engine.joins.limited_join._MAX_EXCESS_RESULT_COUNT", random.choice([1, 3]))
     tables = [build_table(label, COLUMNS, random.choice([100, 10**9, 10**9])) for label in ("db.o", "db.r")]
     tables = [replace(table, fallible_columns=frozenset(["lane", "day", "price"])) for table in tables]
     plan = plan_sql(f"SELECT o.id, {SUBQUERIES[name]} AS x FROM db.o", tables)
@@ -174,7 +176,7 @@ def test_rows_and_blocking_equal_those_without_the_limit(seed, name, monkeypatch
 @pytest.mark.parametrize("column", ["d", "f", "u", "span", "name"])
 @pytest.mark.parametrize("seed", SEEDS)
 def test_order_of_each_type_is_exact_over_partial_mirrors(seed, column, monkeypatch):
-    monkeypatch.setattr("crossfeed.engine.limited_join._MAX_EXCESS_RESULT_COUNT", 1)
+    monkeypatch.setattr("crossfeed.engine.joins.limited_join._MAX_EXCESS_RESULT_COUNT", 1)
     sql = f"""SELECT a.id, (
         SELECT b.id FROM db.t1 b WHERE b.n = a.n AND b.raw >= a.raw
         ORDER BY b.{column} DESC, b.k > 0, b.id LIMIT 1

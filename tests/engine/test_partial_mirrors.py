@@ -7,9 +7,9 @@ import pyarrow as pa
 import pytest
 
 from crossfeed.columnar.collapse import collapse_changes
-from crossfeed.engine.coverage import KeyCoverage
-from crossfeed.engine.partial_mirror import PartialAccess
-from crossfeed.engine.relation import UNCHANGED, Relation, Slice
+from crossfeed.engine.mirrors.coverage import KeyCoverage
+from crossfeed.engine.mirrors.partial_mirror import PartialAccess
+from crossfeed.engine.relations.relation import UNCHANGED, Relation, Slice
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.schema import Column, TableDescription, TableProfile, TableSchema
@@ -32,7 +32,7 @@ STAR_SQL = """SELECT a.id, b.name, c.name AS label, c.n + b.n AS total FROM db.t
 @pytest.mark.parametrize("sql", [None, SPARSE_SQL, STAR_SQL], ids=["random", "sparse", "star"])
 @pytest.mark.parametrize("seed", range(int(os.environ.get("CROSSFEED_TEST_SEED_COUNT", "15"))))
 def test_view_equals_query_from_scratch(seed, sql, monkeypatch):
-    monkeypatch.setattr("crossfeed.engine.relation._SLICE_BLOCK_SIZE", 2)
+    monkeypatch.setattr("crossfeed.engine.relations.relation._SLICE_BLOCK_SIZE", 2)
     partial = PartialView(seed, sql)
     kinds = [
         partial.run_one_step_version,

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from crossfeed.engine.expressions import ExpressionEvaluator
-from crossfeed.engine.relation import Relation
+from crossfeed.engine.relations.relation import Relation
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.plan import Expression, InputColumn
 from tests.engine.literal_tables import LiteralTables, count_view_rows

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 
 from crossfeed.columnar.zone_map import ZONE_SLOT_COUNT
-from crossfeed.engine.resolve import MirrorResolver
+from crossfeed.engine.mirrors.resolve import MirrorResolver
 from crossfeed.model.cell_errors import CellError, get_error_column_name
 from crossfeed.model.changes import Changes, RangeDelete, concatenate_changes, decode_changes, encode_changes
 from crossfeed.model.predicates import Comparison

@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from crossfeed.engine.routing import ALL_RANGES, Router, list_hops
+from crossfeed.engine.distribution.routing import ALL_RANGES, Router, list_hops
 from crossfeed.model.partitions import split_partitions
 from tests.engine.local_cluster import LocalCluster
 from tests.engine.test_hazards import View, upsert

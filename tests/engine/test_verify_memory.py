@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from crossfeed.cluster.verification import database
 from crossfeed.model.errors import CrossfeedError
+from crossfeed.verification import database
 from tests.engine.literal_tables import LiteralTables
 from tests.engine.test_ties import verify_literal_view
 from tests.planner.catalog import plan_sql

@@ -4,7 +4,7 @@ import queue
 import threading
 from types import SimpleNamespace
 
-from crossfeed.cluster.lease import EXPORTER_LEASE_KEY, Lease
+from crossfeed.cluster.runtime.lease import EXPORTER_LEASE_KEY, Lease
 from crossfeed.export.role import _export_tables
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore, ObjectStoreError

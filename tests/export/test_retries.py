@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from crossfeed.cluster import backoff
+from crossfeed.cluster.runtime import backoff
 from crossfeed.export import role
 from crossfeed.model.errors import DataError
 from crossfeed.storage.object_store import ObjectStoreError

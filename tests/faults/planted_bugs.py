@@ -11,7 +11,7 @@ MIN_LOST_CHANGE_COUNT = 100  # A quarter of a second of the default load.
 def plant_early_acknowledgement():
     """Capture releases the source's log before the batch is stored, and does not notice the gap later."""
     from crossfeed.cluster.capture.session import CaptureSession
-    from crossfeed.sources.postgres import slot
+    from crossfeed.sources.postgres.log import slot
     from crossfeed.sources.postgres.session import PostgresSession
     from crossfeed.storage.object_store import ObjectStoreError
 
@@ -49,7 +49,7 @@ def plant_early_acknowledgement():
 
 def plant_no_fencing():
     """A record's former owner overwrites what its successor has written, and the coordinator believes it."""
-    from crossfeed.cluster.coordinator.membership import Membership
+    from crossfeed.cluster.coordinator.nodes.membership import Membership
     from crossfeed.model.errors import FencedError
     from crossfeed.storage.owned_record import OwnedRecord
 

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 import urllib3
 
-from crossfeed.cluster.coordinator.membership import Membership, Worker
+from crossfeed.cluster.coordinator.nodes.membership import Membership, Worker
 from crossfeed.config.monitoring import MonitoringConfig
 from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address

@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from crossfeed.cluster.messages import CaptureReport
+from crossfeed.cluster.transport.messages import CaptureReport
 from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import Column, TableSchema

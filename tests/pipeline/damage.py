@@ -6,9 +6,9 @@ import sys
 import msgspec
 import pyarrow as pa
 
-from crossfeed.cluster.messages import Attempt
+from crossfeed.cluster.transport.messages import Attempt
 from crossfeed.config.loader import load_config
-from crossfeed.engine.layout import build_layouts
+from crossfeed.engine.relations.layout import build_layouts
 from crossfeed.model.deltas import get_key_names
 from crossfeed.model.partitions import PARTITION_COLUMN, PartitionRange
 from crossfeed.storage.layers import LayerFold, LayerWriter, PieceKind

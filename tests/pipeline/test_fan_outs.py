@@ -2,7 +2,6 @@
 
 import pytest
 
-from crossfeed.cluster.verification.verifier import verify_view
 from crossfeed.config.loader import load_config
 from crossfeed.storage.export_record import read_export_records
 from crossfeed.storage.pipeline_storage import open_storage
@@ -10,6 +9,7 @@ from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.pipeline import Pipeline
+from crossfeed.verification.verifier import verify_view
 from tests.export.readers import READERS, count_text_rows
 from tests.export.test_pipeline import read_sample as read_exported_sample
 from tests.pipeline.checks import SampleLog

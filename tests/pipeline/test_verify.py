@@ -12,7 +12,6 @@ import pymongo
 import pytest
 import valkey
 
-from crossfeed.cluster.verification.verifier import verify_view
 from crossfeed.config.loader import load_config
 from crossfeed.storage.object_store import ObjectNotFoundError
 from crossfeed.storage.owned_record import read_record
@@ -21,6 +20,7 @@ from crossfeed.storage.records import CaptureRecord
 from crossfeed.storage.segments import parse_stream_name
 from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.pipeline import Pipeline
+from crossfeed.verification.verifier import verify_view
 from tests.background import run_repeatedly
 from tests.pipeline.damage import StoredRows, run_verify
 from tests.waiting import wait_until

@@ -5,9 +5,9 @@ from types import SimpleNamespace
 import pyarrow as pa
 import pytest
 
-from crossfeed.cluster.verification.database import open_scratch_database
-from crossfeed.cluster.verification.join_check import compare_with_join
 from crossfeed.model.private_database import open_private_database
+from crossfeed.verification.database import open_scratch_database
+from crossfeed.verification.join_check import compare_with_join
 from tests.duckdb_faults import FAULTY_CONDITIONS
 from tests.planner.catalog import build_table, create_describer, plan_sql
 from tests.planner.test_results import run_view

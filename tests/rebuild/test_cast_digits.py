@@ -4,12 +4,12 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from crossfeed.cluster.outdated_plans import has_outdated_plan
-from crossfeed.cluster.verification.verifier import verify_view
+from crossfeed.catalog.outdated_plans import has_outdated_plan
 from crossfeed.config.loader import load_config
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import ViewDefinition
 from crossfeed.testbed.servers import PostgresServer
+from crossfeed.verification.verifier import verify_view
 from tests.planner.catalog import build_table, plan_sql
 from tests.rebuild.support import Shop
 

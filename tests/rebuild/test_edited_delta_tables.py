@@ -8,9 +8,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from crossfeed.catalog.reconciliation import store_catalog
 from crossfeed.cli.status import fetch_status
-from crossfeed.cluster.catalog import store_catalog
-from crossfeed.cluster.messages import HeadRead
+from crossfeed.cluster.transport.messages import HeadRead
 from crossfeed.config.loader import load_config
 from crossfeed.model.position_scopes import PositionScope
 from crossfeed.model.positions import Position

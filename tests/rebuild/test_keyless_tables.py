@@ -7,7 +7,7 @@ from decimal import Decimal
 import psycopg
 import pytest
 
-from crossfeed.sources.postgres.transactions import parse_lsn
+from crossfeed.sources.postgres.client.transactions import parse_lsn
 from crossfeed.testbed.servers import PostgresServer
 from tests.background import run_repeatedly
 from tests.pipeline.damage import StoredRows, run_verify

@@ -3,15 +3,15 @@
 import pytest
 from msgspec.structs import replace
 
+from crossfeed.catalog.damaged_builds import replace_damaged_builds, report_damaged_build
 from crossfeed.cli.verify import verify_views
-from crossfeed.cluster.damaged_builds import replace_damaged_builds, report_damaged_build
-from crossfeed.cluster.verification.repair import repair_view
 from crossfeed.config.loader import load_config
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import CATALOG_KEY, Catalog, Donor, read_catalog
 from crossfeed.testbed.servers import PostgresServer
+from crossfeed.verification.repair import repair_view
 from tests.pipeline.damage import StoredRows, run_verify
 from tests.rebuild.support import Shop
 
@@ -94,7 +94,7 @@ def test_repair_compares_a_view_again_if_it_was_rebuilt_from_a_wrong_mirror_mean
             shop.pipeline.wait_for(lambda: shop.read_rows("first") == {(1, -1): 1})
         repair_view(metadata, definition, *options)
 
-    monkeypatch.setattr("crossfeed.cluster.verification.repair.repair_view", publish_copy_and_repair)
+    monkeypatch.setattr("crossfeed.verification.repair.repair_view", publish_copy_and_repair)
     with shop.pipeline as pipeline:
         verify_views(pipeline.config_path, is_repairing=True)
         assert pipeline.list_builds("first")[-1] > 3

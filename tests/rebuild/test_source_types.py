@@ -5,10 +5,10 @@ from collections import Counter
 import pytest
 from deltalake import DeltaTable
 
-from crossfeed.cluster.verification.verifier import verify_view
 from crossfeed.config.loader import load_config
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.servers import PostgresServer
+from crossfeed.verification.verifier import verify_view
 from tests.rebuild.support import Shop
 from tests.stored_formats.archive_postgres import SCHEMA, VIEWS
 

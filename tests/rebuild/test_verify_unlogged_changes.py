@@ -5,11 +5,11 @@ from datetime import UTC, datetime
 
 import pytest
 
-from crossfeed.cluster.verification.verifier import verify_view
 from crossfeed.config.loader import load_config
 from crossfeed.sources.valkey.source import ValkeySource
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.servers import PostgresServer
+from crossfeed.verification.verifier import verify_view
 from tests.background import run_repeatedly
 from tests.cli.support import execute_sql
 from tests.rebuild.support import ObservedPipeline

@@ -12,7 +12,7 @@ import duckdb
 import psycopg
 import pyarrow as pa
 
-from crossfeed.cluster.messages import HeadRead
+from crossfeed.cluster.transport.messages import HeadRead
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.schema import Column, build_arrow_schema
 from crossfeed.model.status import ShardStatus, SnapshotId, ViewStatus

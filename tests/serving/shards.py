@@ -4,8 +4,8 @@ import asyncio
 
 import numpy as np
 
-from crossfeed.cluster.messages import CancelFragment, RunFragment
-from crossfeed.cluster.network import Network
+from crossfeed.cluster.transport.messages import CancelFragment, RunFragment
+from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.addresses import Address
 from crossfeed.serving.admission import Cancellation

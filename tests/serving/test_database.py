@@ -10,7 +10,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 
-from crossfeed.cluster.messages import HeadRead
+from crossfeed.cluster.transport.messages import HeadRead
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.model.schema import Column
 from tests.serving.gateway import apply_delta, build_keys, build_status, fetch_count, load_view, replace_view

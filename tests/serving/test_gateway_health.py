@@ -5,7 +5,7 @@ import os
 import signal
 from contextlib import suppress
 
-from crossfeed.cluster.network import Network
+from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.addresses import Address
 from crossfeed.serving.sharding import client as client_module

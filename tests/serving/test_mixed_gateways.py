@@ -10,7 +10,7 @@ from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import StoredView
 from crossfeed.serving.sharding import served_views
 from crossfeed.serving.sharding.client import QueryNodeClient
-from crossfeed.serving.store.version_ceilings import CeilingWriter
+from crossfeed.serving.store.version_bounds import CeilingWriter
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.records import (
     CATALOG_KEY,

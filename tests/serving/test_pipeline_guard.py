@@ -7,7 +7,7 @@ from functools import partial
 
 import pytest
 
-from crossfeed.cluster.network import Network
+from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.serving.sharding.client import QueryNodeClient

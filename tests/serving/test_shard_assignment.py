@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from crossfeed.cluster.coordinator import query_nodes
-from crossfeed.cluster.coordinator.membership import Membership
-from crossfeed.cluster.messages import QueryNodeReport, ShardAssignment, ViewReport
+from crossfeed.cluster.coordinator.nodes import query_nodes
+from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.transport.messages import QueryNodeReport, ShardAssignment, ViewReport
 from crossfeed.model.addresses import Address
 from crossfeed.model.plan import Plan
 from crossfeed.model.stored_view import StoredView

@@ -7,9 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from crossfeed.cluster.messages import FragmentDone, RunFragment
-from crossfeed.cluster.network import Network
-from crossfeed.cluster.node import ignore_message
+from crossfeed.cluster.runtime.node import ignore_message
+from crossfeed.cluster.transport.messages import FragmentDone, RunFragment
+from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.errors import TransientError
 from crossfeed.serving.sharding import client

@@ -5,7 +5,7 @@ import time
 import psycopg
 import pytest
 
-from crossfeed.cluster.messages import HeadRead
+from crossfeed.cluster.transport.messages import HeadRead
 from crossfeed.model.positions import Position
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import StoredView

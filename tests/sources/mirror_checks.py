@@ -6,11 +6,11 @@ from types import SimpleNamespace
 import pyarrow as pa
 from msgspec.structs import replace
 
-from crossfeed.cluster.verification.database import open_scratch_database
-from crossfeed.cluster.verification.mirror_check import MirrorCheck
-from crossfeed.cluster.verification.needed_rows import define_needed_rows
 from crossfeed.planner.reductions import ReductionFinder
 from crossfeed.planner.sandbox import Sandbox
+from crossfeed.verification.database import open_scratch_database
+from crossfeed.verification.mirror_check import MirrorCheck
+from crossfeed.verification.needed_rows import define_needed_rows
 from tests.planner.catalog import plan_sql
 from tests.sources.replica import Replica
 

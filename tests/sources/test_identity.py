@@ -2,7 +2,7 @@
 
 import pytest
 
-from crossfeed.cluster.source_catalog import SourceCatalog
+from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError
 from tests.sources.stores import STORES, start_store

@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import pytest
 
 from crossfeed.cluster.capture.retention import find_garbage
-from crossfeed.cluster.recovery import recover_if_outdated
+from crossfeed.cluster.runtime.recovery import recover_if_outdated
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.history import (
     GENERATIONS_PER_ERA,
@@ -66,7 +66,7 @@ class RestorablePipeline:
 
 @pytest.fixture
 def pipeline(tmp_path, monkeypatch):
-    monkeypatch.setattr("crossfeed.cluster.recovery.LEASE_DURATION", 0)
+    monkeypatch.setattr("crossfeed.cluster.runtime.recovery.LEASE_DURATION", 0)
     return RestorablePipeline(tmp_path)
 
 

@@ -1,7 +1,7 @@
 """Garbage collection leaves other programs' files among the objects alone."""
 
 from crossfeed.cluster.capture.retention import find_garbage
-from crossfeed.cluster.coordinator.garbage import GarbageTracker
+from crossfeed.cluster.coordinator.commits.garbage import GarbageTracker
 from crossfeed.storage.manifest import Manifest, ManifestRef
 from crossfeed.storage.records import CaptureRecord
 from crossfeed.storage.segments import Stream

@@ -9,7 +9,7 @@ from contextlib import ExitStack, suppress
 import psycopg
 import pytest
 
-from crossfeed.cluster.supervisor import list_node_arguments
+from crossfeed.cluster.runtime.supervisor import list_node_arguments
 from crossfeed.config.loader import load_config
 from crossfeed.config.pipeline import SECRET_VARIABLE
 from crossfeed.model.addresses import Address

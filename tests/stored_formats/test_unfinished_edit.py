@@ -3,8 +3,8 @@
 import pyarrow as pa
 from msgspec.structs import replace
 
-from crossfeed.cluster.messages import CopyMirror, DonorColumns
-from crossfeed.cluster.mirrors import copy_mirror
+from crossfeed.cluster.stored_rows.mirrors import copy_mirror
+from crossfeed.cluster.transport.messages import CopyMirror, DonorColumns
 from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.local_steps import run_local_step
 from crossfeed.engine.step import Step

@@ -13,12 +13,12 @@ import pymongo
 from bson import Decimal128
 from deltalake import DeltaTable, write_deltalake
 
-from crossfeed.cluster.verification.verifier import verify_view
 from crossfeed.config.loader import load_config
 from crossfeed.model.private_database import Optimizer, open_database
 from crossfeed.model.schema import Column, build_arrow_schema
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.servers import MongoServer, PostgresServer
+from crossfeed.verification.verifier import verify_view
 from tests.engine.test_operators import read_views
 from tests.rebuild.support import ObservedPipeline
 from tests.tpch.tables import TABLES

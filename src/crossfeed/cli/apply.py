@@ -4,10 +4,10 @@ import sys
 import time
 from contextlib import suppress
 
-from crossfeed.cluster.apply import record_refusal
-from crossfeed.cluster.catalog import check_config
-from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, LEASE_DURATION
-from crossfeed.cluster.settings_check import fetch_differences
+from crossfeed.catalog.reconciliation import check_config
+from crossfeed.cluster.configuration.apply import record_refusal
+from crossfeed.cluster.configuration.settings_check import fetch_differences
+from crossfeed.cluster.runtime.lease import COORDINATOR_LEASE_KEY, LEASE_DURATION
 from crossfeed.config.definitions import describe_changes, extract_definitions
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError

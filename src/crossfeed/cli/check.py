@@ -9,13 +9,13 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from crossfeed.catalog.reconciliation import check_removed_shards
+from crossfeed.catalog.source_catalog import SourceCatalog, merge_tables
 from crossfeed.cli.explain import describe_origin, read_catalog, resolve_definition
 from crossfeed.cli.status import fetch_status
 from crossfeed.cluster.capture.previous_logs import PreviousLogs
 from crossfeed.cluster.capture.url_files import UrlFiles
-from crossfeed.cluster.catalog import check_removed_shards
-from crossfeed.cluster.network import Network
-from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
+from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import Config
 from crossfeed.export.location import TableLocation
 from crossfeed.model.addresses import parse_address

@@ -15,16 +15,16 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from crossfeed.catalog.damaged_builds import DAMAGED_BUILDS_KEY
+from crossfeed.catalog.position_scopes import assign_position_scopes
+from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.cluster.capture.identity import create_previous_source, drop_logs
 from crossfeed.cluster.capture.previous_logs import PreviousLogs
 from crossfeed.cluster.capture.retention import abandon_log
 from crossfeed.cluster.capture.url_files import UrlFiles
-from crossfeed.cluster.clock import CLOCK_KEY
-from crossfeed.cluster.damaged_builds import DAMAGED_BUILDS_KEY
-from crossfeed.cluster.lease import LEASE_DURATION
-from crossfeed.cluster.position_scopes import assign_position_scopes
-from crossfeed.cluster.recovery import recover_if_outdated
-from crossfeed.cluster.source_catalog import SourceCatalog
+from crossfeed.cluster.runtime.clock import CLOCK_KEY
+from crossfeed.cluster.runtime.lease import LEASE_DURATION
+from crossfeed.cluster.runtime.recovery import recover_if_outdated
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.model.names import match_name

@@ -3,9 +3,7 @@
 import textwrap
 from contextlib import suppress
 
-from crossfeed.cli.explain_access import format_access_paths, format_egress
-from crossfeed.cli.status import fetch_status
-from crossfeed.cluster.catalog import (
+from crossfeed.catalog.reconciliation import (
     add_donors,
     choose_origins,
     compute_sql_digest,
@@ -13,7 +11,9 @@ from crossfeed.cluster.catalog import (
     find_reconfigured_mirrors,
     plan_build,
 )
-from crossfeed.cluster.source_catalog import SourceCatalog
+from crossfeed.catalog.source_catalog import SourceCatalog
+from crossfeed.cli.explain_access import format_access_paths, format_egress
+from crossfeed.cli.status import fetch_status
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.model.names import match_name

@@ -10,7 +10,7 @@ from crossfeed.config.sources import PostgresConfig
 from crossfeed.model.access import AccessReport
 from crossfeed.monitoring.report import CaptureStatus
 from crossfeed.planner.cost_model import CostModel
-from crossfeed.sources.postgres.log_method import choose_log_method
+from crossfeed.sources.postgres.log.log_method import choose_log_method
 from crossfeed.storage.records import ViewDefinition, ViewRecord
 
 _SECONDS_PER_DAY = 86_400

@@ -21,9 +21,9 @@ from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, Crossfee
 from crossfeed.monitoring.logs import configure_logging
 
 if TYPE_CHECKING:
-    from crossfeed.cluster.apply import SupervisorConfig
-    from crossfeed.cluster.node import Node
-    from crossfeed.cluster.reload import ConfigWatcher
+    from crossfeed.cluster.configuration.apply import SupervisorConfig
+    from crossfeed.cluster.configuration.reload import ConfigWatcher
+    from crossfeed.cluster.runtime.node import Node
     from crossfeed.config.pipeline import Config
     from crossfeed.storage.pipeline_storage import PipelineStorage
 
@@ -54,8 +54,8 @@ def run_pipeline(
     """Run every role on this machine, and resume from storage. SIGHUP reloads sources, views and users."""
     signal.signal(signal.SIGHUP, signal.SIG_IGN)  # The file has yet to be read.
     with speed_up_imports():
-        from crossfeed.cluster.reload import ConfigWatcher
-        from crossfeed.cluster.supervisor import list_node_arguments, supervise
+        from crossfeed.cluster.configuration.reload import ConfigWatcher
+        from crossfeed.cluster.runtime.supervisor import list_node_arguments, supervise
 
     watcher, address = ConfigWatcher(config_path), parse_address(listen)
     configure_logging("supervisor", watcher.config.monitoring.log_format)
@@ -83,8 +83,8 @@ def _checkpoint_metadata(storage: "PipelineStorage") -> None:
 def _prepare_storage(watcher: "ConfigWatcher", address: Address, shutdown: ExitStack) -> "SupervisorConfig":
     """Check that this is the only `run` and that its ports are free, then plan and store the views."""
     with speed_up_imports():
-        from crossfeed.cluster.apply import SupervisorConfig
-        from crossfeed.cluster.network import describe_bind_error
+        from crossfeed.cluster.configuration.apply import SupervisorConfig
+        from crossfeed.cluster.transport.network import describe_bind_error
         from crossfeed.migration.runner import open_readable_storage
         from crossfeed.monitoring.server import bind_server
         from crossfeed.serving.wire.server import check_listen_address
@@ -141,11 +141,11 @@ def run_node(
     # A node has no shutdown work: its recovery path is the same after any exit.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     with speed_up_imports():
-        from crossfeed.cluster.clock import CoordinatorClock
-        from crossfeed.cluster.network import Network
-        from crossfeed.cluster.node import Node, retry_transient_errors
-        from crossfeed.cluster.reload import ConfigWatcher
-        from crossfeed.cluster.settings_check import build_settings_report
+        from crossfeed.cluster.configuration.reload import ConfigWatcher
+        from crossfeed.cluster.configuration.settings_check import build_settings_report
+        from crossfeed.cluster.runtime.clock import CoordinatorClock
+        from crossfeed.cluster.runtime.node import Node, retry_transient_errors
+        from crossfeed.cluster.transport.network import Network
         from crossfeed.columnar.arena import set_arena_directory
         from crossfeed.migration import runner as migration
         from crossfeed.sources.rate_limit import share_query_budgets

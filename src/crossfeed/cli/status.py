@@ -15,7 +15,7 @@ from rich.live import Live
 from rich.table import Table
 from rich.text import Text
 
-from crossfeed.cluster.clock import CoordinatorClock
+from crossfeed.cluster.runtime.clock import CoordinatorClock
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.monitoring.report import NO_COORDINATOR_MESSAGE, STATUS_KEY, PipelineStatus, decode_status

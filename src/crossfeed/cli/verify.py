@@ -10,7 +10,7 @@ from crossfeed.cli.options import ConfigPath
 from crossfeed.model.errors import ConfigError, CrossfeedError
 
 if TYPE_CHECKING:
-    from crossfeed.cluster.verification.report import CheckResult
+    from crossfeed.verification.report import CheckResult
 
 DIFFERENCE_EXIT_CODE = 3
 
@@ -33,13 +33,13 @@ def verify_views(
 ) -> None:
     """Compare mirrors with the sources, and views with their mirrors. Exit with 3 if any row differs."""
     from crossfeed.cli.explain import select_view_names
-    from crossfeed.cluster.verification.repair import find_served_build, repair_view
-    from crossfeed.cluster.verification.verifier import find_published_definition, verify_view
     from crossfeed.config.loader import load_config
     from crossfeed.monitoring.report import STATUS_KEY, decode_status
     from crossfeed.sources.rate_limit import share_query_budgets
     from crossfeed.storage.pipeline_storage import open_existing_storage
     from crossfeed.storage.records import ViewDefinition, read_view_snapshot
+    from crossfeed.verification.repair import find_served_build, repair_view
+    from crossfeed.verification.verifier import find_published_definition, verify_view
 
     if is_forced and not is_repairing:
         raise ConfigError("--force needs --repair")

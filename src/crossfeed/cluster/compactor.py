@@ -2,8 +2,10 @@
 
 import asyncio
 
-from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.messages import (
+from crossfeed.cluster.runtime.node import CoordinatorLink, Node
+from crossfeed.cluster.stored_rows.mirrors import copy_mirror
+from crossfeed.cluster.transport.connection import Connection
+from crossfeed.cluster.transport.messages import (
     CompactorHello,
     CopyMirror,
     LayersMerged,
@@ -11,8 +13,6 @@ from crossfeed.cluster.messages import (
     Message,
     MirrorCopied,
 )
-from crossfeed.cluster.mirrors import copy_mirror
-from crossfeed.cluster.node import CoordinatorLink, Node
 from crossfeed.columnar.allocators import start_releasing_free_memory
 from crossfeed.engine.warmup import compile_kernels
 from crossfeed.storage.compaction import merge_layers

@@ -10,13 +10,13 @@ from collections.abc import Generator, Mapping, Sequence
 from graphlib import TopologicalSorter
 from typing import Any
 
+from crossfeed.engine.distribution.routing import Channel, Delivery, Received, Round, Router
 from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.graph import build_operators
-from crossfeed.engine.layout import build_layouts
+from crossfeed.engine.mirrors.partial_mirror import Lookups
 from crossfeed.engine.operators.base import OperatorResult, OperatorRun, RangeState
-from crossfeed.engine.partial_mirror import Lookups
-from crossfeed.engine.relation import Relation
-from crossfeed.engine.routing import Channel, Delivery, Received, Round, Router
+from crossfeed.engine.relations.layout import build_layouts
+from crossfeed.engine.relations.relation import Relation
 from crossfeed.engine.step import Step, StepContext, StepResult
 from crossfeed.model.changes import Changes
 from crossfeed.model.deltas import Delta

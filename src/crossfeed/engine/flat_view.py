@@ -4,11 +4,11 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import pyarrow as pa
 
-from crossfeed.engine.delta_join import DeltaJoin
 from crossfeed.engine.expressions import ExpressionEvaluator
-from crossfeed.engine.layout import build_layout
-from crossfeed.engine.relation import Relation
-from crossfeed.engine.tuples import TupleReader, split_tuples
+from crossfeed.engine.joins.delta_join import DeltaJoin
+from crossfeed.engine.joins.tuples import TupleReader, split_tuples
+from crossfeed.engine.relations.layout import build_layout
+from crossfeed.engine.relations.relation import Relation
 from crossfeed.model.deltas import Delta
 from crossfeed.model.plan import Join, Stage, conjoin_expressions
 from crossfeed.model.stored_view import StoredView

@@ -1,7 +1,5 @@
 """Lowers a plan to a graph of operators."""
 
-from crossfeed.engine.binding import split_view
-from crossfeed.engine.layout import FLAT_ERRORS_NAME
 from crossfeed.engine.operators.aggregate import AggregateOperator
 from crossfeed.engine.operators.base import Operator, RangeState
 from crossfeed.engine.operators.binding_check import BindingCheckOperator
@@ -12,6 +10,8 @@ from crossfeed.engine.operators.mirror import MirrorOperator
 from crossfeed.engine.operators.top_rows import TopRowsOperator
 from crossfeed.engine.operators.union_all import UnionAllOperator
 from crossfeed.engine.operators.unnest import UnnestOperator
+from crossfeed.engine.relations.binding import split_view
+from crossfeed.engine.relations.layout import FLAT_ERRORS_NAME
 from crossfeed.model.operations import Aggregate, TopRows, UnionAll, Unnest
 from crossfeed.model.plan import Stage
 

@@ -5,8 +5,8 @@ from collections.abc import Callable, Mapping, Sequence
 import pyarrow as pa
 
 from crossfeed.engine.dataflow import Dataflow
-from crossfeed.engine.partial_mirror import Lookups
-from crossfeed.engine.routing import Channel, Message, Round
+from crossfeed.engine.distribution.routing import Channel, Message, Round
+from crossfeed.engine.mirrors.partial_mirror import Lookups
 from crossfeed.engine.step import Step, StepResult
 from crossfeed.model.changes import Changes
 

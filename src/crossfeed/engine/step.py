@@ -6,8 +6,8 @@ import numpy as np
 
 from crossfeed.columnar.arrays import Indexes
 from crossfeed.columnar.indexed_table import NO_LIMIT
-from crossfeed.engine.partial_mirror import PartialAccess
-from crossfeed.engine.routing import Channel, Router
+from crossfeed.engine.distribution.routing import Channel, Router
+from crossfeed.engine.mirrors.partial_mirror import PartialAccess
 from crossfeed.model.access import LookupTotals
 from crossfeed.model.changes import Changes
 from crossfeed.model.deltas import Delta

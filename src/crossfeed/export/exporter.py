@@ -9,7 +9,7 @@ from uuid import uuid4
 import pyarrow as pa
 from msgspec.structs import replace
 
-from crossfeed.cluster.stored_flat_view import StoredFlatView
+from crossfeed.cluster.stored_rows.stored_flat_view import StoredFlatView
 from crossfeed.config.export import ExportConfig
 from crossfeed.export.data_files import DataFile, FileLimits, FileWriter
 from crossfeed.export.edit import TableEdit, choose_files_to_rewrite

@@ -11,17 +11,17 @@ import threading
 import time
 from contextlib import suppress
 
-from crossfeed.cluster.backoff import Backoff
-from crossfeed.cluster.lease import EXPORTER_LEASE_KEY, HANDOVER_DELAY, Lease
-from crossfeed.cluster.messages import GatewayReport
-from crossfeed.cluster.node import (
+from crossfeed.cluster.configuration.reload import ConfigWatcher
+from crossfeed.cluster.runtime.backoff import Backoff
+from crossfeed.cluster.runtime.lease import EXPORTER_LEASE_KEY, HANDOVER_DELAY, Lease
+from crossfeed.cluster.runtime.node import (
     CoordinatorLink,
     Node,
     RepeatedErrorLog,
     ignore_message,
     retry_transient_errors,
 )
-from crossfeed.cluster.reload import ConfigWatcher
+from crossfeed.cluster.transport.messages import GatewayReport
 from crossfeed.config.export import ExportConfig
 from crossfeed.export.endpoints import EndpointProber
 from crossfeed.export.exporter import TableExporter

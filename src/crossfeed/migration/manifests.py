@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from uuid import uuid4
 
-from crossfeed.cluster.messages import Attempt
+from crossfeed.cluster.transport.messages import Attempt
 from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import Manifest, ManifestRef
 from crossfeed.storage.object_store import ObjectStore

@@ -6,8 +6,8 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from crossfeed.cluster.source_catalog import SourceCatalog
-from crossfeed.cluster.source_types import update_columns
+from crossfeed.catalog.source_catalog import SourceCatalog
+from crossfeed.catalog.source_types import update_columns
 from crossfeed.config.pipeline import Config
 from crossfeed.config.sources import MongoConfig
 from crossfeed.model.errors import CrossfeedError

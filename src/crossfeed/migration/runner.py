@@ -19,8 +19,8 @@ from dataclasses import replace
 
 import msgspec
 
-from crossfeed.cluster.lease import Lease
-from crossfeed.cluster.recovery import recover_if_outdated
+from crossfeed.cluster.runtime.lease import Lease
+from crossfeed.cluster.runtime.recovery import recover_if_outdated
 from crossfeed.config.pipeline import Config
 from crossfeed.migration.flat_rows import publish_flat_rows
 from crossfeed.migration.plans import upgrade_plans

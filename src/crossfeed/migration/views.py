@@ -9,12 +9,12 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.mirrors import split_mirror_rows
+from crossfeed.cluster.stored_rows.mirrors import split_mirror_rows
 from crossfeed.config.pipeline import Config
 from crossfeed.engine.dataflow import Dataflow
-from crossfeed.engine.layout import build_stored_view
+from crossfeed.engine.distribution.routing import Channel
 from crossfeed.engine.local_steps import run_local_step
-from crossfeed.engine.routing import Channel
+from crossfeed.engine.relations.layout import build_stored_view
 from crossfeed.engine.step import Step
 from crossfeed.migration.flat_rows import FLAT_RELATION
 from crossfeed.migration.manifests import create_name_prefix, write_unrelated_manifest

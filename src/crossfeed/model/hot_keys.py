@@ -1,7 +1,7 @@
 """Hot keys: values of a stage's partition key that have too many rows for one partition.
 
-They are committed in the view's record, together with the rows that they place. `crossfeed.engine.hot_keys`
-finds them and joins their rows.
+They are committed in the view's record, together with the rows that they place.
+`crossfeed.engine.distribution.hot_keys` finds them and joins their rows.
 """
 
 from collections import ChainMap

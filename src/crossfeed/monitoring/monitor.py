@@ -13,7 +13,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
-from crossfeed.cluster.coordinator.membership import Membership
+from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import CrossfeedError

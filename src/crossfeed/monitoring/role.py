@@ -2,9 +2,9 @@
 
 import asyncio
 
+from crossfeed.cluster.configuration.reload import ConfigWatcher
 from crossfeed.cluster.coordinator.role import run_coordinator
-from crossfeed.cluster.node import Node
-from crossfeed.cluster.reload import ConfigWatcher
+from crossfeed.cluster.runtime.node import Node
 from crossfeed.monitoring.monitor import Monitor, find_recent_page_url
 from crossfeed.monitoring.server import bind_server
 

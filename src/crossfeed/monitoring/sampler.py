@@ -5,8 +5,8 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.coordinator.membership import Membership
-from crossfeed.cluster.messages import CaptureCounters, CaptureReport
+from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.transport.messages import CaptureCounters, CaptureReport
 from crossfeed.config.pipeline import Config
 from crossfeed.model.position_scopes import get_generation_offset
 from crossfeed.model.status import compute_lag

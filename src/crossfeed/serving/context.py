@@ -8,7 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
-from crossfeed.cluster.messages import HeadRead
+from crossfeed.cluster.transport.messages import HeadRead
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import TransientError
 from crossfeed.serving.admission import AdmissionQueue

@@ -6,11 +6,11 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
-from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.messages import GatewayReport, HeadRead, Message, ReadHead, ViewReport
-from crossfeed.cluster.network import describe_bind_error
-from crossfeed.cluster.node import CoordinatorLink, Node, retry_transient_errors
-from crossfeed.cluster.reload import ConfigWatcher
+from crossfeed.cluster.configuration.reload import ConfigWatcher
+from crossfeed.cluster.runtime.node import CoordinatorLink, Node, retry_transient_errors
+from crossfeed.cluster.transport.connection import Connection
+from crossfeed.cluster.transport.messages import GatewayReport, HeadRead, Message, ReadHead, ViewReport
+from crossfeed.cluster.transport.network import describe_bind_error
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
 from crossfeed.serving.sharding.client import QueryNodeClient
@@ -21,7 +21,7 @@ from crossfeed.serving.store.build_reports import build_served_report
 from crossfeed.serving.store.checkpoints import remove_other_directories
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.follower import Follower
-from crossfeed.serving.store.version_ceilings import CeilingWriter
+from crossfeed.serving.store.version_bounds import CeilingWriter
 from crossfeed.serving.store.view_state import SnapshotScope
 from crossfeed.serving.warmup import compile_serving_kernels
 from crossfeed.serving.wire.server import check_listen_address, serve_clients

@@ -8,7 +8,7 @@ import psycopg
 import pytest
 
 from crossfeed.config.sources import PostgresConfig
-from crossfeed.sources.postgres.names import get_object_name, quote_column_name, quote_table_name
+from crossfeed.sources.postgres.client.names import get_object_name, quote_column_name, quote_table_name
 from crossfeed.sources.registry import create_source
 from crossfeed.testbed.servers import PostgresServer, get_executable
 from tests.sources.replica import Replica

@@ -5,7 +5,7 @@ import dataclasses
 
 import pyarrow as pa
 
-from crossfeed.sources.postgres.held_snapshots import HistoryLimits
+from crossfeed.sources.postgres.reads.held_snapshots import HistoryLimits
 from tests.sources.replica import Replica
 
 FAST_LIMITS = HistoryLimits(snapshot_interval=0.1, holder_interval=0.3)

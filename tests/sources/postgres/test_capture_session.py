@@ -12,7 +12,7 @@ from crossfeed.cluster.capture.counters import CaptureTotals
 from crossfeed.cluster.capture.lookups import LookupService
 from crossfeed.cluster.capture.session import CaptureSession
 from crossfeed.cluster.capture.shared_mirrors import SharedMirrors
-from crossfeed.cluster.messages import LookUpRows
+from crossfeed.cluster.transport.messages import LookUpRows
 from crossfeed.model.changes import build_deletes
 from crossfeed.model.errors import TableLockedError, TransientError
 from crossfeed.model.positions import Position

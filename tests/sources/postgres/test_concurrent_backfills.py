@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.capture.retention import list_backfill_requests
 from crossfeed.cluster.capture.session import CaptureSession
-from crossfeed.engine.layout import build_stored_view
+from crossfeed.engine.relations.layout import build_stored_view
 from crossfeed.planner.planner import plan_view
 from crossfeed.storage.records import Catalog, Donor, ShardId, ViewDefinition, ViewRecord, ViewSnapshot
 from crossfeed.storage.segments import read_changes, read_segment

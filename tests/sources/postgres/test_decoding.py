@@ -1,7 +1,7 @@
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from crossfeed.sources.postgres.decoding import Fields, read_integers
+from crossfeed.sources.postgres.values.decoding import Fields, read_integers
 
 
 @settings(deadline=None)

@@ -7,8 +7,9 @@ import psycopg
 import pytest
 
 from crossfeed.model.errors import LogGapError, TransientError
-from crossfeed.sources.postgres import blocked_tables, primary_monitor
-from crossfeed.sources.postgres.connection import probe_server
+from crossfeed.sources.postgres.client.connection import probe_server
+from crossfeed.sources.postgres.ddl import blocked_tables
+from crossfeed.sources.postgres.failover import primary_monitor
 from crossfeed.sources.rate_limit import ThrottledError
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import PostgresServer

@@ -11,7 +11,7 @@ import pytest
 from crossfeed.model.changes import Operation
 from crossfeed.model.errors import ConfigError, LogGapError
 from crossfeed.sources.diff import diff_keyless_table
-from crossfeed.sources.postgres.keyless import KeylessSnapshot
+from crossfeed.sources.postgres.reads.keyless import KeylessSnapshot
 from tests.sources.replica import Replica
 
 

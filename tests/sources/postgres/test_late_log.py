@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from crossfeed.sources.postgres.connection import RESPONSE_TIMEOUT_SECONDS
+from crossfeed.sources.postgres.client.connection import RESPONSE_TIMEOUT_SECONDS
 from crossfeed.testbed.proxy import Proxy
 from tests.sources.postgres.database import create_postgres_source
 

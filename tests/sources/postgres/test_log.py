@@ -5,7 +5,7 @@ import pytest
 
 from crossfeed.model.changes import Operation
 from crossfeed.model.errors import TransientError
-from crossfeed.sources.postgres.transactions import parse_lsn
+from crossfeed.sources.postgres.client.transactions import parse_lsn
 from tests.sources.postgres.database import LARGE_TEXT
 from tests.sources.replica import Replica
 from tests.waiting import wait_until

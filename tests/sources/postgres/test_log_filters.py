@@ -6,7 +6,7 @@ import pytest
 from crossfeed.model.changes import Operation
 from crossfeed.model.errors import LogGapError
 from crossfeed.model.predicates import Comparison
-from crossfeed.sources.postgres.publication_filters import update_filters
+from crossfeed.sources.postgres.schema.publication_filters import update_filters
 from tests.sources.postgres.database import create_postgres_source
 from tests.sources.postgres.history import index_rows, retain_history
 from tests.sources.postgres.test_lookups import create_items, write_random_transaction

@@ -11,9 +11,9 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 from crossfeed.model.errors import LogGapError
-from crossfeed.sources.postgres.connection import ConnectionPool
-from crossfeed.sources.postgres.log_reader import has_backlog
-from crossfeed.sources.postgres.transactions import emit_barrier
+from crossfeed.sources.postgres.client.connection import ConnectionPool
+from crossfeed.sources.postgres.client.transactions import emit_barrier
+from crossfeed.sources.postgres.log.log_reader import has_backlog
 from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 
 BILLED = {"egress_cost_per_gb": 0.09}

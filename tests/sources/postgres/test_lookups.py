@@ -10,9 +10,9 @@ import pytest
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import TableAlteredError, TableLockedError, TransientError
 from crossfeed.model.predicates import Comparison
-from crossfeed.sources.postgres.connection import Connection
-from crossfeed.sources.postgres.lookups import _MAX_CONNECTION_COUNT
-from crossfeed.sources.postgres.snapshot_reader import SnapshotReader
+from crossfeed.sources.postgres.client.connection import Connection
+from crossfeed.sources.postgres.reads.lookups import _MAX_CONNECTION_COUNT
+from crossfeed.sources.postgres.reads.snapshot_reader import SnapshotReader
 from crossfeed.testbed.proxy import Proxy
 from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 from tests.sources.postgres.history import ONE_SNAPSHOT, index_rows, retain_history

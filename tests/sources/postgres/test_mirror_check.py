@@ -7,7 +7,7 @@ from contextlib import ExitStack
 import psycopg
 import pytest
 
-from crossfeed.cluster.verification import filtered_rows
+from crossfeed.verification import filtered_rows
 from tests.background import run_repeatedly
 from tests.sources.mirror_checks import open_mirror_check
 

@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from crossfeed.model.errors import ConfigError, LogGapError, TransientError
-from crossfeed.sources.postgres import schema_changes
+from crossfeed.sources.postgres.ddl import schema_changes
 from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 from tests.sources.replica import Replica
 from tests.waiting import wait_until

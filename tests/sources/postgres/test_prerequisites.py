@@ -5,7 +5,7 @@ import pytest
 
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.sources.base import SessionRequest
-from crossfeed.sources.postgres.names import get_object_name
+from crossfeed.sources.postgres.client.names import get_object_name
 from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.servers.ports import PortReservation
 from tests.sources.postgres.database import Database, create_postgres_source

@@ -5,7 +5,7 @@ import logging
 import pytest
 
 from crossfeed.model.errors import TransientError
-from crossfeed.sources.postgres import slot_copy
+from crossfeed.sources.postgres.log import slot_copy
 from crossfeed.testbed.proxy import Proxy
 from tests.sources.postgres.database import create_postgres_source
 from tests.sources.postgres.test_log_methods import BILLED, start_polling

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from crossfeed.sources.postgres import commit_gate, primary_monitor
+from crossfeed.sources.postgres.failover import commit_gate, primary_monitor
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST

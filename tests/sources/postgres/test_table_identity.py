@@ -3,10 +3,10 @@
 import pytest
 
 from crossfeed.model.errors import TransientError
-from crossfeed.sources.postgres.catalog import fetch_catalog
-from crossfeed.sources.postgres.connection import Connection
-from crossfeed.sources.postgres.partition_log import _PARTITION_QUERY
-from crossfeed.sources.postgres.table_identity import lock_table
+from crossfeed.sources.postgres.client.connection import Connection
+from crossfeed.sources.postgres.ddl.partition_log import _PARTITION_QUERY
+from crossfeed.sources.postgres.schema.catalog import fetch_catalog
+from crossfeed.sources.postgres.schema.table_identity import lock_table
 from tests.sources.checksum_checks import count_selected_rows, read_table
 from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 from tests.sources.postgres.history import ONE_SNAPSHOT, retain_history

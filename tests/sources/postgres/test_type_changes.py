@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from crossfeed.cluster.catalog import _freeze_altered, plan_build
-from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
+from crossfeed.catalog.reconciliation import _freeze_altered, plan_build
+from crossfeed.catalog.source_catalog import SourceCatalog, merge_tables
 from crossfeed.config.pipeline import Config
 from crossfeed.migration.plans import _add_error_columns
 from crossfeed.model.errors import ConfigError

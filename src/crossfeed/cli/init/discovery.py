@@ -50,7 +50,7 @@ def discover_tables(context: ShardContext[Any]) -> Iterator[DiscoveredTable]:
 
 
 def _discover_postgres(context: ShardContext[Any]) -> Iterator[DiscoveredTable]:
-    from crossfeed.sources.postgres.connection import ConnectionPool
+    from crossfeed.sources.postgres.client.connection import ConnectionPool
 
     with closing(ConnectionPool(context)) as pool, pool.acquire() as connection:
         rows = connection.query(_POSTGRES_TABLES_QUERY, [MAX_TABLE_COUNT + 1])

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from crossfeed.cluster.messages import CaptureCounters
+from crossfeed.cluster.transport.messages import CaptureCounters
 from crossfeed.sources.metering import EgressMeter
 from crossfeed.storage.object_store import ObjectStore
 

@@ -8,7 +8,7 @@ import asyncio
 import math
 import time
 
-from crossfeed.cluster.messages import HeadRead
+from crossfeed.cluster.transport.messages import HeadRead
 from crossfeed.model.errors import TransientError
 
 _POLL_INTERVAL = 0.02

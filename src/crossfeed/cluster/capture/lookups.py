@@ -5,8 +5,8 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 from crossfeed.cluster.capture.session import CaptureSession
-from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.messages import LookUpRows, Message, RowsFound
+from crossfeed.cluster.transport.connection import Connection
+from crossfeed.cluster.transport.messages import LookUpRows, Message, RowsFound
 from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.sources.base import Page
 from crossfeed.sources.metering import EgressMeter

@@ -6,7 +6,7 @@ A backfill can delay its table's others. So a new build reads a table only after
 from collections.abc import Iterator, Sequence
 
 from crossfeed.cluster.capture.retention import BackfillRequest, find_readers
-from crossfeed.cluster.coordinator.gaps import find_gap
+from crossfeed.cluster.coordinator.builds.gaps import find_gap
 from crossfeed.storage.records import CaptureRecord, ShardId, ViewSnapshot
 
 _MAX_DELAY = 10.0

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.source_catalog import merge_columns
+from crossfeed.catalog.source_catalog import merge_columns
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import Checkpoint
 from crossfeed.model.schema import TableSchema

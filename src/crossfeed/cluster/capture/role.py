@@ -10,7 +10,8 @@ from contextlib import contextmanager
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.backoff import Backoff
+from crossfeed.catalog.reconciliation import find_reconfigured_mirrors
+from crossfeed.catalog.source_catalog import merge_tables
 from crossfeed.cluster.capture.backfill import BackfillError
 from crossfeed.cluster.capture.counters import CaptureTotals
 from crossfeed.cluster.capture.heads import HeadService
@@ -37,15 +38,21 @@ from crossfeed.cluster.capture.retention import (
 from crossfeed.cluster.capture.session import CaptureSession, UnreadableStateError
 from crossfeed.cluster.capture.suspensions import Suspensions
 from crossfeed.cluster.capture.url_files import UrlFiles
-from crossfeed.cluster.catalog import find_reconfigured_mirrors
-from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.health import measure_source_delay
-from crossfeed.cluster.lease import HANDOVER_DELAY, Lease
-from crossfeed.cluster.messages import CaptureReport, HeadRead, Message, ReadHead, ReadViews, ViewsRead
-from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog
-from crossfeed.cluster.reload import ConfigWatcher
-from crossfeed.cluster.source_catalog import merge_tables
-from crossfeed.cluster.view_relay import ViewFollower
+from crossfeed.cluster.configuration.reload import ConfigWatcher
+from crossfeed.cluster.runtime.backoff import Backoff
+from crossfeed.cluster.runtime.health import measure_source_delay
+from crossfeed.cluster.runtime.lease import HANDOVER_DELAY, Lease
+from crossfeed.cluster.runtime.node import CoordinatorLink, Node, RepeatedErrorLog
+from crossfeed.cluster.transport.connection import Connection
+from crossfeed.cluster.transport.messages import (
+    CaptureReport,
+    HeadRead,
+    Message,
+    ReadHead,
+    ReadViews,
+    ViewsRead,
+)
+from crossfeed.cluster.transport.view_relay import ViewFollower
 from crossfeed.columnar.allocators import start_releasing_free_memory
 from crossfeed.config.definitions import UNKNOWN_URL
 from crossfeed.config.pipeline import Config

@@ -11,7 +11,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.cluster.mirrors import read_mirror_rows
+from crossfeed.cluster.stored_rows.mirrors import read_mirror_rows
 from crossfeed.columnar.arrays import assign_group_ids, compare_arrays, get_array, get_arrays
 from crossfeed.model.changes import Changes, add_null_columns, build_deletes
 from crossfeed.model.partitions import PARTITION_COUNT, PartitionRange, split_partitions

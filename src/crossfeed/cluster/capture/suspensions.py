@@ -12,9 +12,9 @@ import time
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
-from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.capture.backfill import BackfillError
 from crossfeed.cluster.capture.retention import BackfillRequest
+from crossfeed.cluster.runtime.backoff import Backoff
 from crossfeed.storage.records import CaptureRecord
 
 _FIRST_RETRY_DELAY = 2.0

@@ -12,13 +12,13 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.catalog import is_planned_from, prune_catalog, reconcile_catalog
-from crossfeed.cluster.coordinator.maintainer import Builds
-from crossfeed.cluster.damaged_builds import read_damaged_builds, replace_damaged_builds
-from crossfeed.cluster.node import RepeatedErrorLog
-from crossfeed.cluster.outdated_plans import PLANNER_VERSION
-from crossfeed.cluster.reload import ConfigWatcher
-from crossfeed.cluster.table_growth import find_outgrown_builds
+from crossfeed.catalog.damaged_builds import read_damaged_builds, replace_damaged_builds
+from crossfeed.catalog.outdated_plans import PLANNER_VERSION
+from crossfeed.catalog.reconciliation import is_planned_from, prune_catalog, reconcile_catalog
+from crossfeed.catalog.table_growth import find_outgrown_builds
+from crossfeed.cluster.configuration.reload import ConfigWatcher
+from crossfeed.cluster.coordinator.builds.maintainer import Builds
+from crossfeed.cluster.runtime.node import RepeatedErrorLog
 from crossfeed.config.definitions import check_url_is_known, extract_definitions, merge_definitions
 from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, FencedError, TransientError
 from crossfeed.storage.definition_records import (

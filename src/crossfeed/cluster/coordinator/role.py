@@ -5,26 +5,34 @@ import logging
 from collections.abc import Callable
 from dataclasses import replace
 
-from crossfeed.cluster.apply import apply_coordinator_file
-from crossfeed.cluster.connection import Connection
+from crossfeed.cluster.configuration.apply import apply_coordinator_file
+from crossfeed.cluster.configuration.reload import ConfigWatcher
+from crossfeed.cluster.configuration.settings_check import relay_settings_requests
+from crossfeed.cluster.coordinator.builds.maintainer import Builds, ViewMaintainer
+from crossfeed.cluster.coordinator.builds.upgrades import request_upgrade_repairs
 from crossfeed.cluster.coordinator.catalog_owner import CatalogOwner
-from crossfeed.cluster.coordinator.history_writer import advance_history_continuously, delete_earlier_eras
-from crossfeed.cluster.coordinator.maintainer import Builds, ViewMaintainer
-from crossfeed.cluster.coordinator.membership import Membership
-from crossfeed.cluster.coordinator.pacing import VersionQueue
-from crossfeed.cluster.coordinator.query_nodes import QueryNodeCoordinator
-from crossfeed.cluster.coordinator.segment_cache import SegmentCache
+from crossfeed.cluster.coordinator.commits.history_writer import (
+    advance_history_continuously,
+    delete_earlier_eras,
+)
+from crossfeed.cluster.coordinator.commits.view_store import ViewStore, open_view_record
+from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.coordinator.nodes.query_nodes import QueryNodeCoordinator
+from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
 from crossfeed.cluster.coordinator.standby import Standby
-from crossfeed.cluster.coordinator.stragglers import StragglerDetector
-from crossfeed.cluster.coordinator.view_store import ViewStore, open_view_record
-from crossfeed.cluster.lease import (
+from crossfeed.cluster.coordinator.steps.pacing import VersionQueue
+from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
+from crossfeed.cluster.runtime.lease import (
     COORDINATOR_FENCE_KEY,
     COORDINATOR_LEASE_KEY,
     HANDOVER_DELAY,
     Lease,
     is_partition_reported,
 )
-from crossfeed.cluster.messages import (
+from crossfeed.cluster.runtime.node import Node
+from crossfeed.cluster.runtime.recovery import is_view_object_of_earlier_era
+from crossfeed.cluster.transport.connection import Connection
+from crossfeed.cluster.transport.messages import (
     CaptureReport,
     ClockRead,
     LeaseOverdue,
@@ -35,12 +43,7 @@ from crossfeed.cluster.messages import (
     ReadViews,
     ViewReport,
 )
-from crossfeed.cluster.node import Node
-from crossfeed.cluster.recovery import is_view_object_of_earlier_era
-from crossfeed.cluster.reload import ConfigWatcher
-from crossfeed.cluster.settings_check import relay_settings_requests
-from crossfeed.cluster.upgrades import request_upgrade_repairs
-from crossfeed.cluster.view_relay import ViewRelay
+from crossfeed.cluster.transport.view_relay import ViewRelay
 from crossfeed.model.addresses import Address
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import ConfigError, FencedError, TransientError

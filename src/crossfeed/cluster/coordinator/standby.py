@@ -4,9 +4,9 @@ import asyncio
 import time
 from contextlib import suppress
 
-from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.messages import ClockRead, ReadClock
-from crossfeed.cluster.node import CLOCK_SAMPLE_INTERVAL, Node, wait_for_event
+from crossfeed.cluster.runtime.node import CLOCK_SAMPLE_INTERVAL, Node, wait_for_event
+from crossfeed.cluster.transport.connection import Connection
+from crossfeed.cluster.transport.messages import ClockRead, ReadClock
 from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.manifest import Manifest, read_manifest

@@ -8,11 +8,11 @@ from contextlib import contextmanager
 
 import pyarrow as pa
 
-from crossfeed.cluster.connection import Connection, PeerUnreachableError
-from crossfeed.cluster.messages import Attempt, Done, ExchangeData, ReplicaId, RunStep, StepDone
-from crossfeed.cluster.network import Network
-from crossfeed.cluster.node import ignore_message, wait_for_event
-from crossfeed.engine.routing import Message, Round
+from crossfeed.cluster.runtime.node import ignore_message, wait_for_event
+from crossfeed.cluster.transport.connection import Connection, PeerUnreachableError
+from crossfeed.cluster.transport.messages import Attempt, Done, ExchangeData, ReplicaId, RunStep, StepDone
+from crossfeed.cluster.transport.network import Network
+from crossfeed.engine.distribution.routing import Message, Round
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.encoding import deserialize_table, serialize_table

@@ -9,10 +9,10 @@ from typing import Any
 
 import pyarrow as pa
 
-from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.messages import LookUpRows, LookupTarget, RowsFound
-from crossfeed.engine.partial_mirror import Lookups
-from crossfeed.engine.routing import Round
+from crossfeed.cluster.transport.connection import Connection
+from crossfeed.cluster.transport.messages import LookUpRows, LookupTarget, RowsFound
+from crossfeed.engine.distribution.routing import Round
+from crossfeed.engine.mirrors.partial_mirror import Lookups
 from crossfeed.engine.step import StepResult
 from crossfeed.model.access import LookupTotals
 from crossfeed.storage.encoding import compress_table, decompress_table

@@ -9,11 +9,17 @@ from uuid import uuid4
 import numpy as np
 from msgspec.structs import replace
 
-from crossfeed.cluster.messages import MAX_REVERSIBLE_STEP_COUNT, MirrorActivity, ReplicaId, RunStep, StepDone
+from crossfeed.cluster.transport.messages import (
+    MAX_REVERSIBLE_STEP_COUNT,
+    MirrorActivity,
+    ReplicaId,
+    RunStep,
+    StepDone,
+)
 from crossfeed.cluster.worker.lookups import Request, StepLookups
 from crossfeed.cluster.worker.segment_reader import SegmentReader
 from crossfeed.engine.dataflow import Dataflow
-from crossfeed.engine.routing import Channel
+from crossfeed.engine.distribution.routing import Channel
 from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, TransientError

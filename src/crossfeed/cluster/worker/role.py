@@ -12,10 +12,11 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.compute_lock import ComputeLock
-from crossfeed.cluster.connection import Connection, PeerUnreachableError
-from crossfeed.cluster.health import measure_delay
-from crossfeed.cluster.messages import (
+from crossfeed.cluster.runtime.compute_lock import ComputeLock
+from crossfeed.cluster.runtime.health import measure_delay
+from crossfeed.cluster.runtime.node import CoordinatorLink, Node
+from crossfeed.cluster.transport.connection import Connection, PeerUnreachableError
+from crossfeed.cluster.transport.messages import (
     ExchangeData,
     GroupStepDone,
     Message,
@@ -31,7 +32,6 @@ from crossfeed.cluster.messages import (
     SynchronizeReplica,
     WorkerHello,
 )
-from crossfeed.cluster.node import CoordinatorLink, Node
 from crossfeed.cluster.worker.exchange import Exchange, StepPeers
 from crossfeed.cluster.worker.lookups import LookupBatch, Request
 from crossfeed.cluster.worker.replica import Replica

@@ -17,18 +17,18 @@ import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import Indexes, get_array, get_arrays
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
-from crossfeed.engine.accumulators import (
+from crossfeed.engine.distribution.partitioning import assign_group_partitions, hash_groups
+from crossfeed.engine.distribution.routing import Delivery
+from crossfeed.engine.operators.accumulators import (
     add_differences,
     compute_differences,
     convert_to_state,
     get_difference_type,
 )
-from crossfeed.engine.error_causes import get_column_bit, sample_recorded_errors, split_group_errors
-from crossfeed.engine.layout import ERROR_CAUSE_COLUMN, ERROR_MASK_COLUMN, GROUP_HASH_COLUMN
 from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
-from crossfeed.engine.partitioning import assign_group_partitions, hash_groups
-from crossfeed.engine.relation import UNCHANGED
-from crossfeed.engine.routing import Delivery
+from crossfeed.engine.relations.error_causes import get_column_bit, sample_recorded_errors, split_group_errors
+from crossfeed.engine.relations.layout import ERROR_CAUSE_COLUMN, ERROR_MASK_COLUMN, GROUP_HASH_COLUMN
+from crossfeed.engine.relations.relation import UNCHANGED
 from crossfeed.engine.step import Step, StepContext
 from crossfeed.model.deltas import Delta
 from crossfeed.model.operations import Aggregate

@@ -5,11 +5,11 @@ from collections.abc import Generator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+from crossfeed.engine.distribution.routing import Delivery, Router
 from crossfeed.engine.expressions import ExpressionEvaluator
-from crossfeed.engine.layout import RelationLayout
-from crossfeed.engine.partial_mirror import Lookups
-from crossfeed.engine.relation import Relation
-from crossfeed.engine.routing import Delivery, Router
+from crossfeed.engine.mirrors.partial_mirror import Lookups
+from crossfeed.engine.relations.layout import RelationLayout
+from crossfeed.engine.relations.relation import Relation
 from crossfeed.engine.step import Step, StepContext
 from crossfeed.model.deltas import Delta
 from crossfeed.model.operations import Operation

@@ -8,15 +8,15 @@ none is recorded, no fact row or dimension row has one, and the bounds show that
 from collections.abc import Sequence
 
 from crossfeed.columnar.arrays import get_validity
-from crossfeed.engine.bounds import TermBounds
-from crossfeed.engine.delta_join import DeltaJoin
-from crossfeed.engine.error_causes import sample_recorded_errors
-from crossfeed.engine.hot_keys import HotKeyJoin
-from crossfeed.engine.layout import FACT_ERRORS_NAME, FLAT_ERRORS_NAME, get_checked_stage
-from crossfeed.engine.lineage import Lineage
+from crossfeed.engine.distribution.hot_keys import HotKeyJoin
+from crossfeed.engine.joins.bounds import TermBounds
+from crossfeed.engine.joins.delta_join import DeltaJoin
+from crossfeed.engine.joins.lineage import Lineage
+from crossfeed.engine.joins.tuples import TupleReader, split_tuples, take_tuples
 from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
+from crossfeed.engine.relations.error_causes import sample_recorded_errors
+from crossfeed.engine.relations.layout import FACT_ERRORS_NAME, FLAT_ERRORS_NAME, get_checked_stage
 from crossfeed.engine.step import Step, StepContext
-from crossfeed.engine.tuples import TupleReader, split_tuples, take_tuples
 from crossfeed.model.deltas import Delta
 from crossfeed.model.plan import Binding
 from crossfeed.model.row_errors import ViewErrors

@@ -2,9 +2,9 @@
 
 from collections.abc import Sequence
 
-from crossfeed.engine.hot_keys import move_rows
+from crossfeed.engine.distribution.hot_keys import move_rows
+from crossfeed.engine.distribution.routing import ALL_RANGES, Delivery
 from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
-from crossfeed.engine.routing import ALL_RANGES, Delivery
 from crossfeed.engine.step import Step, StepContext
 from crossfeed.model.deltas import Delta
 from crossfeed.model.partitions import PARTITION_COLUMN

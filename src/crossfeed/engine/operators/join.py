@@ -11,18 +11,18 @@ from collections.abc import Sequence
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import get_arrays
-from crossfeed.engine.delta_join import DeltaJoin
-from crossfeed.engine.error_causes import sample_recorded_errors
-from crossfeed.engine.hot_keys import HotKeyJoin
-from crossfeed.engine.layout import FACT_ERRORS_NAME, get_lineage_name
-from crossfeed.engine.limited_join import LimitedJoin
-from crossfeed.engine.lineage import Lineage
+from crossfeed.engine.distribution.hot_keys import HotKeyJoin
+from crossfeed.engine.distribution.partitioning import assign_group_partitions, assign_partitions, hash_groups
+from crossfeed.engine.joins.delta_join import DeltaJoin
+from crossfeed.engine.joins.limited_join import LimitedJoin
+from crossfeed.engine.joins.lineage import Lineage
+from crossfeed.engine.joins.tuple_evaluator import EvaluatedTuples
+from crossfeed.engine.joins.tuples import TupleReader
 from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
-from crossfeed.engine.partitioning import assign_group_partitions, assign_partitions, hash_groups
-from crossfeed.engine.relation import UNCHANGED
+from crossfeed.engine.relations.error_causes import sample_recorded_errors
+from crossfeed.engine.relations.layout import FACT_ERRORS_NAME, get_lineage_name
+from crossfeed.engine.relations.relation import UNCHANGED
 from crossfeed.engine.step import Step, StepContext
-from crossfeed.engine.tuple_evaluator import EvaluatedTuples
-from crossfeed.engine.tuples import TupleReader
 from crossfeed.model.deltas import Delta
 from crossfeed.model.hot_keys import NO_HOT_KEYS, KeyDigests
 from crossfeed.model.plan import Stage

@@ -12,12 +12,12 @@ import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, expand_ranges, get_array
 from crossfeed.columnar.hashing import compute_partitions
-from crossfeed.engine.error_causes import sample_cell_errors
-from crossfeed.engine.layout import COPY_KEY_SCHEMA, SHARD_COLUMN
+from crossfeed.engine.distribution.routing import Delivery
+from crossfeed.engine.mirrors.sharded_changes import ShardedChanges, list_deliveries
 from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
-from crossfeed.engine.relation import UNCHANGED
-from crossfeed.engine.routing import Delivery
-from crossfeed.engine.sharded_changes import ShardedChanges, list_deliveries
+from crossfeed.engine.relations.error_causes import sample_cell_errors
+from crossfeed.engine.relations.layout import COPY_KEY_SCHEMA, SHARD_COLUMN
+from crossfeed.engine.relations.relation import UNCHANGED
 from crossfeed.engine.step import Step, StepContext
 from crossfeed.model.changes import Changes
 from crossfeed.model.deltas import Delta

@@ -5,13 +5,13 @@ from collections.abc import Generator, Sequence
 import numpy as np
 
 from crossfeed.columnar.collapse import collapse_changes
-from crossfeed.engine.error_causes import sample_cell_errors
+from crossfeed.engine.distribution.routing import Delivery, Received
+from crossfeed.engine.mirrors.partial_mirror import PartialResolver
+from crossfeed.engine.mirrors.range_deletes import delete_changed_keys, delete_stored_keys
+from crossfeed.engine.mirrors.resolve import MirrorResolver
+from crossfeed.engine.mirrors.sharded_changes import ShardedChanges, list_deliveries, list_range_deletes
 from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
-from crossfeed.engine.partial_mirror import PartialResolver
-from crossfeed.engine.range_deletes import delete_changed_keys, delete_stored_keys
-from crossfeed.engine.resolve import MirrorResolver
-from crossfeed.engine.routing import Delivery, Received
-from crossfeed.engine.sharded_changes import ShardedChanges, list_deliveries, list_range_deletes
+from crossfeed.engine.relations.error_causes import sample_cell_errors
 from crossfeed.engine.step import Step, StepContext
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.deltas import Delta

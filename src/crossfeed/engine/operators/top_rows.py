@@ -17,17 +17,17 @@ import pyarrow.compute as pc
 from crossfeed.columnar.arrays import Indexes, Mask, find_members
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.columnar.indexed_table import ANY_STATE, NO_SLOTS, IndexedTable
-from crossfeed.engine.error_causes import (
+from crossfeed.engine.operators.base import LocalOperator, RangeState
+from crossfeed.engine.ordering.sorted_runs import SortedRuns
+from crossfeed.engine.ordering.sorting import compute_ranks, sort_columns
+from crossfeed.engine.relations.error_causes import (
     EXISTENCE_BIT,
     find_deciding_errors,
     sample_cell_errors,
     sample_deciding_errors,
 )
-from crossfeed.engine.layout import ERROR_MASK_COLUMN, GROUP_HASH_COLUMN
-from crossfeed.engine.operators.base import LocalOperator, RangeState
-from crossfeed.engine.relation import AFTER_STEP, UNCHANGED
-from crossfeed.engine.sorted_runs import SortedRuns
-from crossfeed.engine.sorting import compute_ranks, sort_columns
+from crossfeed.engine.relations.layout import ERROR_MASK_COLUMN, GROUP_HASH_COLUMN
+from crossfeed.engine.relations.relation import AFTER_STEP, UNCHANGED
 from crossfeed.model.deltas import Delta
 from crossfeed.model.operations import TopRows
 from crossfeed.model.row_errors import ErrorSample

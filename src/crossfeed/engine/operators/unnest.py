@@ -6,9 +6,9 @@ import numpy as np
 import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import get_array, get_arrays
-from crossfeed.engine.error_causes import sample_cell_errors
 from crossfeed.engine.operators.base import LocalOperator, RangeState
-from crossfeed.engine.relation import UNCHANGED
+from crossfeed.engine.relations.error_causes import sample_cell_errors
+from crossfeed.engine.relations.relation import UNCHANGED
 from crossfeed.model.deltas import Delta
 from crossfeed.model.operations import Unnest
 from crossfeed.model.plan import Expression, InputColumn

@@ -11,8 +11,9 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.messages import (
+from crossfeed.cluster.runtime.node import wait_for_event
+from crossfeed.cluster.transport.connection import Connection
+from crossfeed.cluster.transport.messages import (
     CancelFragment,
     Done,
     FragmentDone,
@@ -21,8 +22,7 @@ from crossfeed.cluster.messages import (
     RetainSnapshots,
     RunFragment,
 )
-from crossfeed.cluster.network import Network
-from crossfeed.cluster.node import wait_for_event
+from crossfeed.cluster.transport.network import Network
 from crossfeed.model.errors import TransientError
 from crossfeed.model.status import SnapshotId
 from crossfeed.serving.errors import SqlError, SqlState

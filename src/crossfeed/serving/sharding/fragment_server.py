@@ -7,8 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import duckdb
 import pyarrow as pa
 
-from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.messages import Done, FragmentDone, FragmentRows, RunFragment
+from crossfeed.cluster.transport.connection import Connection
+from crossfeed.cluster.transport.messages import Done, FragmentDone, FragmentRows, RunFragment
 from crossfeed.model.deltas import get_data_name
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors

@@ -9,7 +9,7 @@ import duckdb
 import msgspec
 import pyarrow as pa
 
-from crossfeed.cluster.messages import RunFragment
+from crossfeed.cluster.transport.messages import RunFragment
 from crossfeed.columnar.arrays import get_arrays
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.model.types import get_arrow_type, get_carried_type, quote_identifier

@@ -6,8 +6,9 @@ import math
 import time
 from dataclasses import dataclass
 
-from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.messages import (
+from crossfeed.cluster.runtime.node import CoordinatorLink, Node
+from crossfeed.cluster.transport.connection import Connection
+from crossfeed.cluster.transport.messages import (
     CancelFragment,
     FragmentDone,
     Message,
@@ -17,7 +18,6 @@ from crossfeed.cluster.messages import (
     ShardAssignment,
     ViewReport,
 )
-from crossfeed.cluster.node import CoordinatorLink, Node
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import split_partitions
 from crossfeed.serving.sharding.fragment_server import FragmentServer

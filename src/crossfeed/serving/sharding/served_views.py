@@ -13,7 +13,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from crossfeed.cluster.messages import ViewReport
+from crossfeed.cluster.transport.messages import ViewReport
 from crossfeed.model.errors import TransientError
 from crossfeed.serving.context import SnapshotConfirmation
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, QueryNodeClient
@@ -26,7 +26,7 @@ from crossfeed.serving.store.database import (
     select_served_builds,
 )
 from crossfeed.serving.store.stored_table import StoredTable
-from crossfeed.serving.store.version_ceilings import NO_RANK, get_committed_ranks, get_published_ranks
+from crossfeed.serving.store.version_bounds import NO_RANK, get_committed_ranks, get_published_ranks
 from crossfeed.serving.store.view_state import SnapshotScope
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.pipeline_guard import PipelineGuard

@@ -21,7 +21,7 @@ import duckdb
 import msgspec
 import pyarrow as pa
 
-from crossfeed.cluster.messages import HeadRead
+from crossfeed.cluster.transport.messages import HeadRead
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation

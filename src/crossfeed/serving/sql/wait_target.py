@@ -14,7 +14,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from crossfeed.cluster.messages import HeadRead
+from crossfeed.cluster.transport.messages import HeadRead
 from crossfeed.model.status import ShardStatus
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.status import check_view_published

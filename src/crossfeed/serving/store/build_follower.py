@@ -7,7 +7,7 @@ a swap, both for a new view and for the successor of an edited one.
 import logging
 from collections import deque
 
-from crossfeed.cluster.node import RepeatedErrorLog
+from crossfeed.cluster.runtime.node import RepeatedErrorLog
 from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, UnreadableObjectError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.serving.store.build_reports import BuildReports, build_unserved_status, get_rank

@@ -5,9 +5,9 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.coordinator.transitions import describe_repair
-from crossfeed.cluster.messages import ServedReport, ViewReport
-from crossfeed.cluster.upgrades import describe_unchecked_build
+from crossfeed.cluster.coordinator.builds.transitions import describe_repair
+from crossfeed.cluster.coordinator.builds.upgrades import describe_unchecked_build
+from crossfeed.cluster.transport.messages import ServedReport, ViewReport
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 from crossfeed.model.position_scopes import get_generation_offset

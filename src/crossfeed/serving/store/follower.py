@@ -16,9 +16,9 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import TypeVar
 
-from crossfeed.cluster.compute_lock import ComputeLock
-from crossfeed.cluster.messages import ViewReport
-from crossfeed.cluster.node import wait_for_event
+from crossfeed.cluster.runtime.compute_lock import ComputeLock
+from crossfeed.cluster.runtime.node import wait_for_event
+from crossfeed.cluster.transport.messages import ViewReport
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.model.status import LOADING_MESSAGE
@@ -27,7 +27,7 @@ from crossfeed.serving.store.build_follower import BuildFollower
 from crossfeed.serving.store.build_reports import build_unserved_status, mark_stale
 from crossfeed.serving.store.checkpoints import get_checkpoint_name, remove_other_directories
 from crossfeed.serving.store.database import QueryDatabase, select_served_builds
-from crossfeed.serving.store.version_ceilings import NO_RANK, get_committed_ranks
+from crossfeed.serving.store.version_bounds import NO_RANK, get_committed_ranks
 from crossfeed.serving.store.view_state import SnapshotScope, ViewState, ViewStates
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.object_store import ObjectStore

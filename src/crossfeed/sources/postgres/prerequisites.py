@@ -7,13 +7,13 @@ from msgspec.structs import replace
 from crossfeed.model.errors import ConfigError, ProblemList
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import quote_identifier
-from crossfeed.sources.postgres.catalog import Catalog
-from crossfeed.sources.postgres.connection import Connection
-from crossfeed.sources.postgres.names import get_object_name, parse_table_name, quote_table_name
-from crossfeed.sources.postgres.publication import build_publication_statement
-from crossfeed.sources.postgres.publication_filters import FILTERS_VERSION
-from crossfeed.sources.postgres.synchronous_standby import check_standby_names
-from crossfeed.sources.postgres.tables import (
+from crossfeed.sources.postgres.client.connection import Connection
+from crossfeed.sources.postgres.client.names import get_object_name, parse_table_name, quote_table_name
+from crossfeed.sources.postgres.failover.synchronous_standby import check_standby_names
+from crossfeed.sources.postgres.schema.catalog import Catalog
+from crossfeed.sources.postgres.schema.publication import build_publication_statement
+from crossfeed.sources.postgres.schema.publication_filters import FILTERS_VERSION
+from crossfeed.sources.postgres.schema.tables import (
     check_binary_formats,
     check_source_types,
     check_table,

@@ -23,40 +23,44 @@ from crossfeed.sources.base import (
     StateUpdate,
 )
 from crossfeed.sources.log_filter import filter_changes
-from crossfeed.sources.postgres import backfill, slot
-from crossfeed.sources.postgres.blocked_tables import BlockedTables
-from crossfeed.sources.postgres.catalog import Catalog
-from crossfeed.sources.postgres.checksums import PostgresChecksums
-from crossfeed.sources.postgres.commit_gate import CommitGate
-from crossfeed.sources.postgres.connection import (
+from crossfeed.sources.postgres.client.connection import (
     Connection,
     ConnectionPool,
     has_several_hosts,
     translate_errors,
 )
-from crossfeed.sources.postgres.decoding import RowDecoder
-from crossfeed.sources.postgres.deferred_tables import DeferredTables
-from crossfeed.sources.postgres.held_snapshots import HistoryLimits, SnapshotKeeper
-from crossfeed.sources.postgres.keyless import ChangeSpool, KeylessSnapshot
-from crossfeed.sources.postgres.log_reader import LogReader
-from crossfeed.sources.postgres.lookups import Lookups
-from crossfeed.sources.postgres.moved_rows import Key, MovedRows
-from crossfeed.sources.postgres.opaque_values import print_values
-from crossfeed.sources.postgres.partition_log import PartitionLog, discard_empty_partitions
-from crossfeed.sources.postgres.pgoutput import BEGIN, INSERT, RELATION, LogPart, Messages, get_commit_lsn
-from crossfeed.sources.postgres.primary_monitor import PrimaryMonitor
-from crossfeed.sources.postgres.publication import publish_generated_columns, remove_unpublishable_tables
-from crossfeed.sources.postgres.replication import connect_replication
-from crossfeed.sources.postgres.restores import Marker, check_restore, emit_marker
-from crossfeed.sources.postgres.schema_changes import CapturedSchema, SchemaMonitor
-from crossfeed.sources.postgres.table_log import IndexedMessages, TableLog
-from crossfeed.sources.postgres.transactions import (
+from crossfeed.sources.postgres.client.transactions import (
     Snapshot,
     fetch_head_lsn,
     format_lsn,
     wait_until_visible,
 )
-from crossfeed.sources.postgres.url_hosts import StandbyState
+from crossfeed.sources.postgres.ddl.blocked_tables import BlockedTables
+from crossfeed.sources.postgres.ddl.partition_log import PartitionLog, discard_empty_partitions
+from crossfeed.sources.postgres.ddl.schema_changes import CapturedSchema, SchemaMonitor
+from crossfeed.sources.postgres.failover.commit_gate import CommitGate
+from crossfeed.sources.postgres.failover.primary_monitor import PrimaryMonitor
+from crossfeed.sources.postgres.failover.restores import Marker, check_restore, emit_marker
+from crossfeed.sources.postgres.failover.url_hosts import StandbyState
+from crossfeed.sources.postgres.log import slot
+from crossfeed.sources.postgres.log.log_reader import LogReader
+from crossfeed.sources.postgres.log.moved_rows import Key, MovedRows
+from crossfeed.sources.postgres.log.pgoutput import BEGIN, INSERT, RELATION, LogPart, Messages, get_commit_lsn
+from crossfeed.sources.postgres.log.replication import connect_replication
+from crossfeed.sources.postgres.log.table_log import IndexedMessages, TableLog
+from crossfeed.sources.postgres.reads import backfill
+from crossfeed.sources.postgres.reads.checksums import PostgresChecksums
+from crossfeed.sources.postgres.reads.held_snapshots import HistoryLimits, SnapshotKeeper
+from crossfeed.sources.postgres.reads.keyless import ChangeSpool, KeylessSnapshot
+from crossfeed.sources.postgres.reads.lookups import Lookups
+from crossfeed.sources.postgres.schema.catalog import Catalog
+from crossfeed.sources.postgres.schema.deferred_tables import DeferredTables
+from crossfeed.sources.postgres.schema.publication import (
+    publish_generated_columns,
+    remove_unpublishable_tables,
+)
+from crossfeed.sources.postgres.values.decoding import RowDecoder
+from crossfeed.sources.postgres.values.opaque_values import print_values
 from crossfeed.sources.snapshot_history import LoggedChanges
 
 _FORMAT_VERSION = 1

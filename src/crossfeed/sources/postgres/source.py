@@ -9,27 +9,27 @@ from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, SessionRequest, Source, SourceSession
 from crossfeed.sources.identity import SourceIdentity
-from crossfeed.sources.postgres.catalog import fetch_catalog
-from crossfeed.sources.postgres.checksums import PostgresChecksums
-from crossfeed.sources.postgres.connection import Connection, ConnectionPool
-from crossfeed.sources.postgres.copy_stream import compile_receive_kernel
-from crossfeed.sources.postgres.deferred_tables import DeferredTables
-from crossfeed.sources.postgres.held_snapshots import HistoryLimits
-from crossfeed.sources.postgres.hosts import list_server_urls
-from crossfeed.sources.postgres.kernels import compile_kernels
-from crossfeed.sources.postgres.keyless_replay import KeylessReplay
-from crossfeed.sources.postgres.names import get_object_name
+from crossfeed.sources.postgres.client.connection import Connection, ConnectionPool
+from crossfeed.sources.postgres.client.copy_stream import compile_receive_kernel
+from crossfeed.sources.postgres.client.names import get_object_name
+from crossfeed.sources.postgres.client.transactions import fetch_head_lsn
+from crossfeed.sources.postgres.client.url_secrets import redact_url, restore_url
+from crossfeed.sources.postgres.failover.hosts import list_server_urls
+from crossfeed.sources.postgres.failover.synchronous_standby import list_standby_warnings
+from crossfeed.sources.postgres.log.replication import check_replication_connection
+from crossfeed.sources.postgres.log.slot import drop_slot, is_slot_active
 from crossfeed.sources.postgres.prerequisites import check_prerequisites, list_warnings
-from crossfeed.sources.postgres.profile import profile_table
-from crossfeed.sources.postgres.publication import drop_publication
-from crossfeed.sources.postgres.replication import check_replication_connection
-from crossfeed.sources.postgres.results import compile_result_kernel
+from crossfeed.sources.postgres.reads.checksums import PostgresChecksums
+from crossfeed.sources.postgres.reads.held_snapshots import HistoryLimits
+from crossfeed.sources.postgres.reads.keyless_replay import KeylessReplay
+from crossfeed.sources.postgres.reads.profile import profile_table
+from crossfeed.sources.postgres.schema.catalog import fetch_catalog
+from crossfeed.sources.postgres.schema.deferred_tables import DeferredTables
+from crossfeed.sources.postgres.schema.publication import drop_publication
+from crossfeed.sources.postgres.schema.tables import describe_table
 from crossfeed.sources.postgres.session import PostgresSession
-from crossfeed.sources.postgres.slot import drop_slot, is_slot_active
-from crossfeed.sources.postgres.synchronous_standby import list_standby_warnings
-from crossfeed.sources.postgres.tables import describe_table
-from crossfeed.sources.postgres.transactions import fetch_head_lsn
-from crossfeed.sources.postgres.url_secrets import redact_url, restore_url
+from crossfeed.sources.postgres.values.kernels import compile_kernels
+from crossfeed.sources.postgres.values.results import compile_result_kernel
 
 _SLOT_NAMES_QUERY = "SELECT slot_name FROM pg_replication_slots WHERE database = current_database()"
 

@@ -19,7 +19,7 @@ from urllib.parse import parse_qsl
 
 import msgspec
 
-from crossfeed.cluster.network import describe_bind_error
+from crossfeed.cluster.transport.network import describe_bind_error
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.testbed.freight.dataset import Dataset

@@ -1,0 +1,77 @@
+"""Recognizes the stored plans that an earlier release may have planned or maintained wrongly.
+
+Such a build runs until a new one, which copies its mirrors, replaces it. Raise `PLANNER_VERSION` with each
+release that changes what a plan for some SQL means, and add the test for that kind of plan here.
+"""
+
+import math
+import re
+
+from crossfeed.catalog.source_catalog import SourceCatalog
+from crossfeed.engine.relations.layout import build_layouts, get_lineage_name
+from crossfeed.model.operations import Aggregate, TopRows, UnionAll
+from crossfeed.model.plan import Plan
+from crossfeed.planner.dimensions import find_range_inputs
+from crossfeed.storage.records import ViewDefinition
+
+PLANNER_VERSION = 2
+# A stored plan has `FLOAT` for `real` too. A column's type follows an apostrophe, so it does not match.
+_BARE_CAST_PATTERN = re.compile(r'[ (.]"?(float\b|(numeric|decimal|dec)\b(?!"?\())', re.IGNORECASE)
+_NESTING_PATTERN = re.compile(r'\[]|list_value|list_pack|array_value|struct_|\brow"?\(')
+_MAX_ID_FACTOR = 1 << 16  # Each nested union multiplied the row ids by its number of inputs.
+
+
+def has_outdated_plan(definition: ViewDefinition) -> bool:
+    if definition.planner_version >= PLANNER_VERSION:
+        return False
+    plan = definition.plan
+    return (
+        bool(_BARE_CAST_PATTERN.search(repr(plan)))
+        or _may_lack_padding(plan)
+        or (definition.planner_version < 1 and _has_version_0_fault(plan))
+    )
+
+
+def _may_lack_padding(plan: Plan) -> bool:
+    columns = (column for mirror in plan.mirrors for column in mirror.table.columns)
+    return any(item.source_type and item.source_type.kind == "char" for item in columns)
+
+
+def _has_version_0_fault(plan: Plan) -> bool:
+    columns = [column for mirror in plan.mirrors for column in mirror.table.columns]
+    return (
+        bool(re.search("json|->", repr(plan), re.IGNORECASE))  # Conversions changed numbers, also of text.
+        or math.prod(len(item.inputs) for item in plan.stages if isinstance(item, UnionAll)) > _MAX_ID_FACTOR
+        or bool(plan.binding and re.search(r"TRY\(|DECIMAL\(38", repr(plan)))  # Failures went unnoticed.
+        or any(isinstance(item, TopRows) for item in plan.stages)  # Row ids broke ties.
+        or any(isinstance(item, Aggregate) for item in plan.stages)  # Names in HAVING, and outer columns.
+        or any(join.condition for stage in plan.join_stages for join in stage.joins)  # Repeated rows.
+        or _may_have_misrouted_deletes(plan)
+        # The elements of a computed list and the fields of a struct lost their source type.
+        or (any(item.source_type for item in columns) and bool(_NESTING_PATTERN.search(repr(plan))))
+        or bool(plan.binding and max(find_range_inputs(plan), default=0) >= plan.binding.fact_input_count)
+    )
+
+
+def _may_have_misrouted_deletes(plan: Plan) -> bool:
+    """A row whose left join had an unknown match was deleted from another partition than its own."""
+    layouts = build_layouts(plan)
+    return any(
+        stage.partition_by
+        and get_lineage_name(stage.name) not in layouts
+        and any(
+            join.kind == "left" and layouts[name].error_names and not layouts[name].table
+            for name, join in zip(stage.inputs[1:], stage.joins, strict=True)
+        )
+        for stage in plan.join_stages
+        if stage is not plan.view
+    )
+
+
+def lacks_error_columns(definition: ViewDefinition, sources: SourceCatalog) -> bool:
+    """Return whether a value that does not fit would stop the source, instead of becoming a cell error."""
+    for mirror in definition.plan.mirrors:
+        description = sources.describe_table(mirror.table.source, definition.table_references[mirror.name])
+        if mirror.table.add_error_columns(description.fallible_columns) != mirror.table:
+            return True
+    return False

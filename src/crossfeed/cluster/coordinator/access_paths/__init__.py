@@ -1,0 +1,1 @@
+"""The choice and the upkeep of partial mirrors."""

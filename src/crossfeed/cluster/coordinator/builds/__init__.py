@@ -1,0 +1,1 @@
+"""The life cycle of one build: loading, maintenance and repair."""

@@ -1,0 +1,185 @@
+"""The decisions of a build's maintainer, as pure functions. Nothing here reads a clock or a socket.
+
+Invariant: for one view name, readers see versions whose numbers rise and whose positions never go back, and
+each is exact. Four rules keep it:
+
+1. A build gets its first version only when it is exact and has no blocking error (`can_publish`).
+2. A build that replaces another first catches up with the logs, and then *takes over*: its predecessor
+   stops committing. It is published once it has reached all of that one's positions (`publish_build`).
+3. Every failure ends a takeover, so a build that cannot progress never holds its predecessor back.
+4. A build is published only at or after the checkpoints that were stored when its maintainer started
+   (`has_reached`). No version of a removed build, whose record is gone, was beyond those.
+
+A `DataError` escalates, since a later change may correct the row. The version is first tried again *netted*
+(see `scheduling`). If the correction is further on than one step holds, a repair skips to the present.
+"""
+
+import dataclasses
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Self
+
+from msgspec.structs import replace
+
+from crossfeed.cluster.coordinator.access_paths.controller import abandon_moves
+from crossfeed.cluster.coordinator.builds.gaps import Gap
+from crossfeed.cluster.transport.messages import StepDone
+from crossfeed.model.hot_keys import advance_hot_keys
+from crossfeed.model.positions import LogOffset
+from crossfeed.model.row_errors import merge_errors
+from crossfeed.storage.history import NUMBERS_PER_ERA, get_era
+from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
+
+_DATA_ERROR_RETRY_DELAY = 3.0
+_DELAY_REPORT_SECONDS = 10.0
+_MAX_OUTRUN_COUNT = 3
+_FIRST_REPAIR_DELAY, _MAX_REPAIR_DELAY = 60.0, 3600.0
+
+
+@dataclasses.dataclass(frozen=True)
+class BuildState:
+    """What a maintainer remembers between attempts. Times are on the caller's monotonic clock.
+
+    Attributes:
+        error: Why the build is stopped, as users see it.
+        move_count: How often the current version has left a slow worker.
+        failure: Why its last attempt failed.
+        outrun_count: How many attempts in a row have taken longer than a source's history lasts.
+        split_count: How often workers have refused the current backfill step as too large.
+    """
+
+    error: str | None = None
+    delayed_since: float | None = None
+    is_netting: bool = False
+    is_taking_over: bool = False
+    move_count: int = 0
+    repair_delay: float = 0.0
+    repair_due_at: float = float("-inf")
+    failure: str | None = None
+    outrun_count: int = 0
+    split_count: int = 0
+
+    def record_success(self, record: ViewRecord) -> "BuildState":
+        error = record.errors.describe_blocking()
+        return BuildState(error, is_taking_over=self.is_taking_over and error is None)
+
+    def record_stop(self, cause: str | None) -> Self:
+        return dataclasses.replace(self, error=cause, is_taking_over=False)
+
+    def record_delay(self, cause: str, now: float) -> Self:
+        """A condition that normally passes by itself stops the build only once it has lasted."""
+        since = now if self.delayed_since is None else self.delayed_since
+        state = dataclasses.replace(self, delayed_since=since)
+        return state.record_stop(cause) if now - since >= _DELAY_REPORT_SECONDS else state
+
+    def record_transient_error(self, cause: str, has_left_worker: bool, now: float) -> Self:
+        state = dataclasses.replace(
+            self, is_taking_over=False, move_count=self.move_count + has_left_worker, failure=cause
+        )
+        return state.record_delay(cause, now)
+
+    def record_split(self) -> Self:
+        return dataclasses.replace(self, is_taking_over=False, split_count=self.split_count + 1)
+
+    def record_data_error(self, cause: str, attempt_seconds: float) -> tuple[Self, float]:
+        """Also return the seconds until the next attempt."""
+        if not self.is_netting:
+            return dataclasses.replace(self, is_netting=True, is_taking_over=False), 0.0
+        return self.record_stop(cause), max(_DATA_ERROR_RETRY_DELAY, 3 * attempt_seconds)
+
+    def is_repair_due(self, now: float) -> bool:
+        """Return whether a repair may follow a `DataError`."""
+        return self.is_netting and now >= self.repair_due_at
+
+    def record_missing_history(self, is_outrun: bool) -> Self:
+        return dataclasses.replace(self, outrun_count=self.outrun_count + 1 if is_outrun else 0)
+
+    def is_widening_due(self, now: float) -> bool:
+        """Return whether a repair may widen the mirrors whose history the attempts have outrun."""
+        return self.outrun_count >= _MAX_OUTRUN_COUNT and now >= self.repair_due_at
+
+    def postpone_next_repair(self, now: float) -> Self:
+        delay = min(max(2 * self.repair_delay, _FIRST_REPAIR_DELAY), _MAX_REPAIR_DELAY)
+        return dataclasses.replace(self, repair_delay=delay, repair_due_at=now + delay)
+
+    def end_netting(self) -> Self:
+        return dataclasses.replace(self, is_netting=False)
+
+    def begin_takeover(self) -> Self:
+        return dataclasses.replace(self, is_taking_over=True)
+
+
+def find_stop_cause(definition: ViewDefinition, capture_errors: Iterable[str | None]) -> str | None:
+    if definition.is_frozen:
+        return f"{definition.freeze_cause}, and {definition.planning_error or 'the view is being rebuilt'}"
+    return next(filter(None, capture_errors), None)
+
+
+def describe_repair(record: ViewRecord) -> str | None:
+    cause = next(iter(record.repair_causes.values()), None)
+    return cause and f"repairing the view by comparing it with the source, because: {cause}"
+
+
+def request_repairs(record: ViewRecord, gaps: Mapping[ShardId, Gap]) -> ViewRecord:
+    """Return the record that asks each shard's capture for its differences from the build's mirrors."""
+    counts = {key.key: record.repair_counts.get(key.key, 0) + 1 for key in gaps}
+    tables = {**record.repair_tables, **{key.key: gap.table_names for key, gap in gaps.items()}}
+    return replace(
+        abandon_moves(record),
+        repair_counts=record.repair_counts | counts,
+        repair_causes=record.repair_causes | {key.key: gap.cause for key, gap in gaps.items()},
+        repair_tables={key: names for key, names in tables.items() if names},
+    )
+
+
+def has_changed(record: ViewRecord, previous: ViewRecord) -> bool:
+    """Compare two records without `complete_at`, which also advances while the sources are idle."""
+
+    def list_positions(item: ViewRecord) -> list[object]:
+        return [(cursor.shard_id, cursor.sequence, cursor.position, cursor.text) for cursor in item.cursors]
+
+    return list_positions(record) != list_positions(previous) or (
+        replace(record, cursors=()) != replace(previous, cursors=())
+    )
+
+
+def can_publish(record: ViewRecord, is_exact: bool) -> bool:
+    return is_exact and not record.errors.blocking.count
+
+
+def has_reached(record: ViewRecord, offsets: Mapping[ShardId, LogOffset]) -> bool:
+    return all(item.position.log_offset >= offsets.get(item.shard_id, (0, 0)) for item in record.cursors)
+
+
+def publish_build(record: ViewRecord, predecessor: ViewRecord | None) -> ViewRecord:
+    """Give `record` its first version, unless it is behind the last version of its paused `predecessor`."""
+    if predecessor:
+        offsets = {cursor.shard_id: cursor.position.log_offset for cursor in predecessor.cursors}
+        if not has_reached(record, offsets):
+            return record
+    last_version = (predecessor.version or 0) if predecessor else get_era(record.epoch) * NUMBERS_PER_ERA
+    return replace(record, version=last_version + 1, seeds={}, previewed_sequences={})
+
+
+def can_pipeline(committed: ViewRecord, parent: ViewRecord, state: BuildState) -> bool:
+    """Return whether a successor of the uncommitted `parent` needs nothing that its commit would cause.
+
+    Capture acts on committed records for backfills, repairs and lookups.
+    """
+    has_capture_requests = committed.version is None or committed.repair_causes or parent.partial_mirrors
+    return not (has_capture_requests or state.is_netting)
+
+
+def add_step_results(record: ViewRecord, results: Sequence[StepDone]) -> ViewRecord:
+    return replace(
+        record,
+        hot_keys=advance_hot_keys(record.hot_keys, [result.hot_key_reports for result in results]),
+        errors=merge_errors(result.errors for result in results),
+        next_row_id=max(result.next_row_id for result in results),
+    )
+
+
+def withhold_blocked_publication(record: ViewRecord, base: ViewRecord) -> ViewRecord:
+    """Undo `publish_build` if the steps from `base` to `record` have left a blocking error."""
+    if record.errors.blocking.count and base.version is None:
+        return replace(record, version=None, seeds=base.seeds)
+    return record

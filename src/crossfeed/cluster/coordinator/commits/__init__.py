@@ -1,0 +1,1 @@
+"""A build's durable state: commits, compaction and garbage collection."""

@@ -1,0 +1,303 @@
+"""The coordinator's hold on one build's durable state: commits, compaction and garbage collection."""
+
+import asyncio
+import itertools
+import logging
+import secrets
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from crossfeed.cluster.coordinator.commits.garbage import GarbageTracker
+from crossfeed.cluster.coordinator.commits.merging import run_merges, split_merge
+from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.runtime.backoff import Backoff
+from crossfeed.cluster.transport.messages import Attempt, MergeLayers
+from crossfeed.config.pipeline import Config
+from crossfeed.engine.relations.layout import build_layouts, build_stored_view
+from crossfeed.model.errors import CrossfeedError, TransientError, UnreadableObjectError
+from crossfeed.model.partitions import ALL_PARTITIONS
+from crossfeed.model.plan import Plan
+from crossfeed.storage.compaction import choose_layers_to_merge
+from crossfeed.storage.export_record import read_export_pins
+from crossfeed.storage.layers import Layer
+from crossfeed.storage.manifest import Manifest, ManifestRef, choose_part_count, read_manifest
+from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.records import (
+    Cursor,
+    PartialMirror,
+    ViewDefinition,
+    ViewRecord,
+    ViewSnapshot,
+    get_view_key,
+)
+
+_GARBAGE_COLLECTION_INTERVAL = 3.0
+_LISTING_DELAYS = (2.0, 600.0)
+_MERGE_CHECK_INTERVAL = 0.5
+_MERGE_RETRY_DELAY = 2.0
+_MAX_MERGE_COUNT = 3
+_MAX_BACKGROUND_SHARE = 0.02
+"""The share of time that listings may take, and likewise the choice of merges."""
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class _Merge:
+    """A merge of `layers[start:end]`. `layer` is its durable result, once there is one."""
+
+    start: int
+    end: int
+    layer: Layer | None = None
+    is_committed: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+def open_view_record(
+    storage: PipelineStorage, views: ViewSnapshot, definition: ViewDefinition, epoch: int
+) -> OwnedRecord[ViewRecord]:
+    """Create the build's record, or continue the one in `views`, which was read after the fencing."""
+    key = get_view_key(definition.build)
+    if stored := views.records.get(definition.build):
+        revision = views.record_revisions[definition.build]
+        unpublished = stored.unpublished and replace(stored.unpublished, epoch=epoch)
+        record = replace(stored, epoch=epoch, unpublished=unpublished)
+        if record.version is None:  # Release 0.3.0 may have begun the build.
+            record = replace(record, position_scopes=definition.position_scopes or {})
+        return OwnedRecord(storage.metadata, key, record, revision)
+    return OwnedRecord.acquire(storage.metadata, key, ViewRecord, lambda _: _create_record(definition, epoch))
+
+
+def _create_record(definition: ViewDefinition, epoch: int) -> ViewRecord:
+    return ViewRecord(
+        definition.name,
+        definition.build,
+        epoch,
+        build_stored_view(definition.plan),
+        partial_mirrors={
+            name: PartialMirror(estimate.path, estimate.needs_lookups(estimate.path))
+            for name, estimate in definition.estimates.items()
+            if estimate.path != "mirror"
+        },
+        position_scopes=definition.position_scopes or {},
+    )
+
+
+class ViewStore:
+    """Construction reads the manifest, and blocks. One task calls the `commit_*` methods.
+
+    Attributes:
+        load_error: Why the manifests could not be read. Until it is None, nothing may be committed or run.
+        unreadable_object_names: The objects that a merge has found missing or corrupt, until one reads them.
+    """
+
+    def __init__(
+        self,
+        storage: PipelineStorage,
+        record: OwnedRecord[ViewRecord],
+        plan: Plan,
+        membership: Membership,
+        known_manifest: Manifest | None = None,
+    ) -> None:
+        self._objects = storage.objects
+        self._metadata = storage.metadata
+        self._record = record
+        self.update_plan(plan)
+        self._membership = membership
+        self._build = record.value.build
+        self.load_error: TransientError | None = None
+        self.unreadable_object_names: set[str] = set()
+        self.try_load_manifests(known_manifest)
+        # Epochs and attempts repeat after a backup is restored, and readers identify rows by their manifest.
+        self._manifest_suffix = f"{secrets.token_hex(8)}-manifest"
+        self._attempt_numbers = itertools.count(1)
+        self._running_attempts: set[Attempt] = set()
+        self._merges: list[_Merge] = []
+        self._replicated_names = {name for name, item in build_layouts(plan).items() if item.is_replicated}
+        self._garbage = GarbageTracker(record.value.epoch)
+        self._listing_backoff = Backoff(*_LISTING_DELAYS)
+        self._pins: list[int] = []
+        self._published_cursors = record.value.cursors
+
+    @property
+    def record(self) -> ViewRecord:
+        return self._record.value.latest
+
+    def try_load_manifests(self, known_manifest: Manifest | None = None) -> None:
+        record = self._record.value
+        try:
+            self._manifest: Manifest = read_manifest(self._objects, record.manifest, known=known_manifest)
+            self._published_manifest = self._manifest
+            if record.unpublished:
+                self._manifest = read_manifest(self._objects, record.unpublished.manifest)
+        except TransientError as error:
+            self.load_error = error
+        else:
+            self.load_error = None
+
+    def get_published_record(self, latest: ViewRecord) -> ViewRecord:
+        """Return `latest` as it is stored and reported to readers.
+
+        If they stay at the stored version, it keeps the `complete_at` times that they were last told.
+        """
+        stored, cursors = self._record.value, self._published_cursors
+        if _list_positions(cursors) == _list_positions(stored.cursors):
+            stored = replace(stored, cursors=cursors)
+        record = stored.advance(replace(latest, stored_view=self._stored_view))
+        self._published_cursors = record.cursors
+        return record
+
+    def update_plan(self, plan: Plan) -> None:
+        """Publish the columns of `plan` with the next version. An enum can gain values while a build runs."""
+        self._stored_view = build_stored_view(plan)
+
+    @contextmanager
+    def start_attempt(self) -> Iterator[Attempt]:
+        """Name a set of new objects, and keep them from garbage collection until the block ends."""
+        attempt = Attempt(self.record.epoch, next(self._attempt_numbers))
+        self._running_attempts.add(attempt)
+        try:
+            yield attempt
+        except CrossfeedError:
+            self._listing_backoff.reset()
+            raise
+        finally:
+            self._running_attempts.discard(attempt)
+
+    @contextmanager
+    def pin_manifest(self, manifest: ManifestRef) -> Iterator[None]:
+        """Keep the objects of a manifest that was just read from garbage collection until the block ends."""
+        self._pins.append(manifest.sequence)
+        try:
+            yield
+        finally:
+            self._pins.remove(manifest.sequence)
+
+    def get_target(
+        self, attempt: Attempt, range_count: int, parent: ManifestRef | None = None
+    ) -> ManifestRef:
+        """Return the manifest that `attempt` will commit after `parent`, by default the committed one."""
+        name = attempt.get_object_name(self._build, self._manifest_suffix)
+        return ManifestRef((parent or self._manifest.head).sequence + 1, name, choose_part_count(range_count))
+
+    async def commit_record(self, record: ViewRecord) -> None:
+        """Commit a version whose rows have not changed."""
+        await asyncio.to_thread(self._record.write, self.get_published_record(record))
+
+    async def commit_layers(
+        self,
+        record: ViewRecord,
+        target: ManifestRef,
+        layers: Sequence[Layer],
+        objects: Mapping[str, bytes] | None = None,
+    ) -> None:
+        """`objects` are those of `layers` that have yet to be written."""
+        arguments = (self._objects, target.name, layers, target.part_count, objects)
+        await self._commit_manifest(record, lambda: self._manifest.append_layers(*arguments))
+
+    async def commit_finished_merge(self) -> None:
+        """Put a result of compaction, if there is one, in place of the layers that it merged."""
+        merge = next((item for item in self._merges if item.layer is not None), None)
+        # Capture reads the manifest's objects for a repair, and holds no pin.
+        if merge is None or merge.layer is None or self.record.repair_causes:
+            return
+        with self.start_attempt() as attempt:
+            target = self.get_target(attempt, self._membership.range_count)
+            arguments = (self._objects, target.name, merge.start, merge.end, merge.layer, target.part_count)
+            await self._commit_manifest(self.record, lambda: self._manifest.replace_layers(*arguments))
+        removed_count = merge.end - merge.start - 1
+        for later in self._merges[self._merges.index(merge) + 1 :]:
+            later.start, later.end = later.start - removed_count, later.end - removed_count
+        self._merges.remove(merge)
+        merge.is_committed.set()
+
+    async def compact_continuously(self) -> None:
+        """While one merge runs, another may start on the layers after it."""
+        checked_state, delay = None, 0.0
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(max(delay, _MERGE_CHECK_INTERVAL))
+                state, started_at = (self._manifest.head, len(self._merges)), time.thread_time()
+                if state == checked_state or not self._membership.compactors:
+                    continue
+                first_index = self._merges[-1].end if self._merges else 0
+                bounds = choose_layers_to_merge(self._manifest.layers[first_index:], first_index > 0)
+                if bounds and len(self._merges) < _MAX_MERGE_COUNT:
+                    self._merges.append(_Merge(first_index + bounds[0], first_index + bounds[1]))
+                    tasks.create_task(self._run_merge(self._merges[-1]))
+                checked_state = (self._manifest.head, len(self._merges))
+                delay = (time.thread_time() - started_at) / _MAX_BACKGROUND_SHARE
+
+    async def collect_garbage_continuously(
+        self, get_replica_pins: Callable[[], Iterable[int]], get_config: Callable[[], Config]
+    ) -> None:
+        while True:
+            await asyncio.sleep(_GARBAGE_COLLECTION_INTERVAL)
+            try:
+                if self._listing_backoff.is_due():
+                    await self._list_objects()
+                if not self._garbage.has_dead_objects:
+                    continue
+                arguments = (self._metadata, get_config(), self._build, time.time())
+                pins = await asyncio.to_thread(read_export_pins, *arguments)
+                pins += [*self._pins, *get_replica_pins(), *self._membership.get_gateway_pins(self._build)]
+                published = self._published_manifest
+                kept_names = set() if published is self._manifest else published.get_object_names()
+                if garbage := self._garbage.pop_garbage(pins, time.monotonic(), kept_names):
+                    await asyncio.to_thread(self._objects.delete, garbage)
+            except TransientError as error:
+                self._listing_backoff.reset()
+                _logger.warning("garbage collection of view %r failed: %s", self.record.name, error)
+
+    async def _list_objects(self) -> None:
+        started_at = time.monotonic()
+        names = await asyncio.to_thread(self._objects.list_names, get_view_key(self._build))
+        seeds = () if self.record.cursors else self.record.seeds.values()
+        attempts = self._running_attempts | {Attempt.parse_object_name(seed.name_prefix) for seed in seeds}
+        self._garbage.add_listing(names, self._manifest, attempts, time.monotonic())
+        self._listing_backoff.record_attempt((time.monotonic() - started_at) / _MAX_BACKGROUND_SHARE)
+
+    async def _commit_manifest(self, record: ViewRecord, write_manifest: Callable[[], Manifest]) -> None:
+        def commit() -> tuple[Manifest, set[str]]:
+            previous, manifest = self._manifest, write_manifest()
+            self._write_record(replace(record, manifest=manifest.head))
+            if manifest.chain_names[:1] == previous.chain_names[:1]:
+                return manifest, set()  # Only a node with a snapshot removes objects.
+            return manifest, previous.get_object_names() - manifest.get_object_names()
+
+        self._manifest, dead_names = await asyncio.to_thread(commit)
+        if self._record.value.unpublished is None:
+            self._published_manifest = self._manifest
+        self._garbage.add_dead_objects(dead_names, self._manifest.head.sequence, time.monotonic())
+
+    def _write_record(self, record: ViewRecord) -> None:
+        if self.record.seeds:
+            self._listing_backoff.reset()  # No manifest has a seed's objects, so only a listing finds them.
+        self._record.write(self.get_published_record(record))
+
+    async def _run_merge(self, merge: _Merge) -> None:
+        try:
+            with self.start_attempt() as attempt:
+                layers = self._manifest.layers[merge.start : merge.end]
+                name_prefix = attempt.get_object_name(self._build, "merged")
+                whole = MergeLayers(layers, ALL_PARTITIONS, name_prefix)
+                range_count = self._membership.range_count
+                parts = await asyncio.to_thread(split_merge, whole, range_count, self._replicated_names)
+                merge.layer = await run_merges(parts, self._membership)
+                self.unreadable_object_names -= {
+                    piece.extent.object_name for layer in layers for piece in layer
+                }
+                await merge.is_committed.wait()
+        except CrossfeedError as error:
+            _logger.warning("compaction of view %r failed: %s", self.record.name, error)
+            if isinstance(error, UnreadableObjectError):
+                self.unreadable_object_names.add(error.object_name)
+            await asyncio.sleep(_MERGE_RETRY_DELAY)
+            self._merges.remove(merge)
+
+
+def _list_positions(cursors: Sequence[Cursor]) -> list[Cursor]:
+    return [replace(cursor, complete_at=0.0, unknown_lag_cause="") for cursor in cursors]

@@ -1,0 +1,1 @@
+"""The connected nodes, and the ranges and shards that they hold."""

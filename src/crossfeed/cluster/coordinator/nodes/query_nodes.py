@@ -1,0 +1,224 @@
+"""Assigns shards to query nodes, and chooses the versions that they all apply.
+
+Nodes that each skipped to the newest version might never have one in common. So each build has one *target*,
+which moves to the newest committed version only when a node of every shard has applied it. It is then
+*served*: its record is written to the metadata store, where gateways read it. While some shard has no node
+that could apply the target, it moves freely, so that the other nodes keep up and release old objects.
+
+A served record is only replaced by a later one, also when a new coordinator takes it over.
+"""
+
+import asyncio
+import logging
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any
+
+from msgspec.structs import replace
+
+from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.runtime.node import retry_transient_errors, wait_for_event
+from crossfeed.cluster.transport.connection import Connection
+from crossfeed.cluster.transport.messages import QueryNodeReport, ShardAssignment, ViewReport
+from crossfeed.model.status import LOADING_MESSAGE, SnapshotId
+from crossfeed.storage.metadata_store import MetadataStore
+from crossfeed.storage.owned_record import OwnedRecord, read_record
+from crossfeed.storage.records import Catalog, ViewRecord
+from crossfeed.storage.serving_records import (
+    DIRECTORY_KEY,
+    SERVED_RECORD_PREFIX,
+    QueryNodeEntry,
+    QueryShard,
+    ServingDirectory,
+    get_served_key,
+)
+
+_ASSIGNMENT_INTERVAL = 1.0
+# Lets the reports of many nodes accumulate, since each pass reads them all.
+_PASS_DELAY_PER_NODE = 50e-6
+_REBALANCE_DELAY = 10.0
+_RECONNECTION_TIMEOUT = 3.0
+_PROBLEM_REPORT_DELAY = 5.0
+_logger = logging.getLogger(__name__)
+
+
+def find_missing_shard(shards: Iterable[QueryShard]) -> QueryShard | None:
+    """Return None if `shards` has all shards of some count, and otherwise one that the commonest lacks."""
+    present = set(shards)
+    counts = Counter(shard.shard_count for shard in present) or Counter({1: 0})
+    if any(shard_count == present_count for shard_count, present_count in counts.items()):
+        return None
+    [(shard_count, _)] = counts.most_common(1)
+    return min({QueryShard(index, shard_count) for index in range(shard_count)} - present)
+
+
+def _sort_shards(assigned: Iterable[QueryShard], shard_count: int) -> list[tuple[int, QueryShard]]:
+    """Return the node count and the identity of each shard of `shard_count`, fewest nodes first."""
+    node_counts = Counter(assigned)
+    shards = (QueryShard(index, shard_count) for index in range(shard_count))
+    return sorted((node_counts[shard], shard) for shard in shards)
+
+
+class QueryNodeCoordinator:
+    """Does nothing in a pipeline that has never had a query node. `metadata` must be fenced."""
+
+    def __init__(
+        self, membership: Membership, metadata: MetadataStore, epoch: int, get_catalog: Callable[[], Catalog]
+    ) -> None:
+        self._membership = membership
+        self._metadata = metadata
+        self._epoch = epoch
+        self._get_catalog = get_catalog
+        self._shards: dict[Connection, QueryShard] = {}
+        self._targets: dict[int, ViewRecord] = {}
+        self._served: dict[str, ViewRecord] = {}
+        self._records: dict[str, OwnedRecord[Any]] = {}
+        self._balanced_at: dict[int, float] = defaultdict(time.monotonic)
+        self._healthy_at: dict[int, float] = defaultdict(time.monotonic)
+        self._started_at = time.monotonic()
+        self._expected_node_count = 0
+
+    async def run(self) -> None:
+        changed, assigned_at, assigned_catalog = self._membership.serving_changed, 0.0, None
+        directory = await retry_transient_errors(
+            lambda: asyncio.to_thread(read_record, self._metadata, DIRECTORY_KEY, ServingDirectory)
+        )
+        while not self._membership.query_nodes:
+            if directory and time.monotonic() - self._started_at > _PROBLEM_REPORT_DELAY:
+                self._healthy_at.update(dict.fromkeys(directory.view_names, self._started_at))
+                break
+            await asyncio.sleep(0.1)
+        self._expected_node_count = len(directory.nodes) if directory else 0
+        while True:
+            changed.clear()
+            catalog, reports = self._get_catalog(), dict(self._membership.query_nodes)
+            names = {definition.build: definition.name for definition in catalog.definitions}
+            self._targets = {build: item for build, item in self._targets.items() if build in names}
+            self._served = {name: item for name, item in self._served.items() if name in names.values()}
+            is_new = catalog is not assigned_catalog or reports.keys() != self._shards.keys()
+            for build in sorted(names.keys() & self._membership.view_reports.keys()):
+                is_new |= build not in self._targets
+                self._advance_target(self._membership.view_reports[build].record, reports)
+            if is_new or time.monotonic() - assigned_at >= _ASSIGNMENT_INTERVAL:
+                assigned_at, assigned_catalog = time.monotonic(), catalog
+                self._assign_shards(reports)
+                self._send_assignments(names, catalog.next_build)
+                await self._write_directory(names, reports)
+            await asyncio.gather(
+                *(self._write_record(get_served_key(name), record) for name, record in self._served.items())
+            )
+            await asyncio.sleep(_PASS_DELAY_PER_NODE * len(reports))
+            await wait_for_event(changed, _ASSIGNMENT_INTERVAL)
+
+    def _advance_target(self, committed: ViewRecord, reports: Mapping[Connection, QueryNodeReport]) -> None:
+        build = committed.build
+        target = self._targets.setdefault(build, committed)
+        if target.version is not None:
+            if committed.manifest == target.manifest:
+                target = self._targets[build] = committed
+            sequence = target.manifest.sequence
+            if not _find_uncovered(r for r in reports.values() if r.served_sequences.get(build) == sequence):
+                served = self._served.get(target.name)
+                if served is None or _get_rank(served) < _get_rank(target):
+                    self._served[target.name] = target
+                    _logger.debug("view %r serves version %d", target.name, target.version)
+            elif not _find_uncovered(report for report in reports.values() if build not in report.errors):
+                return
+        if _get_rank(committed) > _get_rank(target):
+            self._targets[build] = committed
+            report = ViewReport(_drop_positions(committed), "", False)
+            for connection in self._shards:
+                connection.notify(report)
+
+    def _assign_shards(self, reports: Mapping[Connection, QueryNodeReport]) -> None:
+        """A node keeps its shard, unless that has long had two more nodes than another."""
+        shards = {key: self._shards.get(key, report.shard) for key, report in reports.items()}
+        self._shards = {key: shard for key, shard in shards.items() if shard}
+        # Until its predecessor's nodes have reconnected, a coordinator cannot count a shard's replicas.
+        is_starting = time.monotonic() - self._started_at < _RECONNECTION_TIMEOUT
+        if is_starting and len(reports) < self._expected_node_count:
+            return
+        for connection in reports.keys() - self._shards.keys():
+            ranked = _sort_shards(self._shards.values(), reports[connection].shard_count)
+            self._shards[connection] = ranked[0][1]
+        for shard_count in {report.shard_count for report in reports.values()}:
+            while (ranked := _sort_shards(self._shards.values(), shard_count))[-1][0] - ranked[0][0] > 1:
+                if time.monotonic() - self._balanced_at[shard_count] < _REBALANCE_DELAY:
+                    break
+                candidates = [key for key, shard in self._shards.items() if shard == ranked[-1][1]]
+                moved = min(candidates, key=lambda key: len(reports[key].served_sequences))
+                self._shards[moved] = ranked[0][1]
+            else:
+                self._balanced_at[shard_count] = time.monotonic()
+
+    def _send_assignments(self, names: dict[int, str], next_build: int) -> None:
+        targets = {build: _drop_positions(record) for build, record in self._targets.items()}
+        served_ids = [SnapshotId(record.build, record.manifest.sequence) for record in self._served.values()]
+        for connection, shard in self._shards.items():
+            connection.notify(ShardAssignment(shard, names, next_build, targets, served_ids))
+
+    def _find_problem(self, build: int, reports: Iterable[QueryNodeReport]) -> str | None:
+        """Return why some shard has long had no node with a current table of the published `build`."""
+        reports = list(reports)
+        missing = _find_uncovered(r for r in reports if build in r.served_sequences and build not in r.errors)
+        if missing is None:
+            self._healthy_at[build] = time.monotonic()
+        if time.monotonic() - self._healthy_at[build] < _PROBLEM_REPORT_DELAY:
+            return None
+        if absent := _find_uncovered(reports):
+            return f"no query node holds {absent}" if reports else "no query node is running"
+        errors = (f"query node {r.address}: {r.errors[build]}" for r in reports if build in r.errors)
+        return next(errors, LOADING_MESSAGE)
+
+    async def _write_directory(
+        self, names: dict[int, str], reports: Mapping[Connection, QueryNodeReport]
+    ) -> None:
+        builds = {record.name: build for build, record in sorted(self._targets.items()) if record.version}
+        problems = {
+            name: problem
+            for name, build in builds.items()
+            if (problem := self._find_problem(build, reports.values()))
+        }
+        nodes = sorted(
+            QueryNodeEntry(report.address, report.shard) for report in reports.values() if report.shard
+        )
+        previous = self._records.get(DIRECTORY_KEY)
+        has_same_views = previous is not None and previous.value.view_names == names
+        await self._write_record(DIRECTORY_KEY, ServingDirectory(self._epoch, names, tuple(nodes), problems))
+        if not has_same_views:
+            stored = await asyncio.to_thread(self._metadata.get_prefix, SERVED_RECORD_PREFIX)
+            for key in stored.keys() - set(map(get_served_key, names.values())):
+                self._records.pop(key, None)
+                await asyncio.to_thread(self._metadata.delete, key)
+
+    async def _write_record(self, key: str, value: ViewRecord | ServingDirectory) -> None:
+        def is_behind(stored: Any) -> bool:
+            return bool(stored) and isinstance(value, ViewRecord) and _get_rank(value) < _get_rank(stored)
+
+        def claim(stored: Any) -> Any:
+            return replace(stored, epoch=value.epoch) if is_behind(stored) else value
+
+        if key not in self._records:
+            self._records[key] = await asyncio.to_thread(
+                OwnedRecord.acquire, self._metadata, key, type(value), claim
+            )
+        elif (
+            (current := self._records[key].value) is not value and current != value and not is_behind(current)
+        ):
+            await asyncio.to_thread(self._records[key].write, value)
+
+
+def _find_uncovered(reports: Iterable[QueryNodeReport]) -> QueryShard | None:
+    return find_missing_shard(report.shard for report in reports if report.shard)
+
+
+def _get_rank(record: ViewRecord) -> tuple[int, int, int]:
+    return (record.build, record.version or 0, record.manifest.sequence)
+
+
+def _drop_positions(record: ViewRecord) -> ViewRecord:
+    """Return what a query node needs of `record`. The rest grows with the number of source shards."""
+    return ViewRecord(
+        record.name, record.build, record.epoch, record.stored_view, record.version, record.manifest
+    )

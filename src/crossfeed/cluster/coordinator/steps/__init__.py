@@ -1,0 +1,1 @@
+"""What a version reads, and how its steps run on the workers."""

@@ -1,0 +1,1 @@
+"""What the processes of every role share: start, election, clock and retries."""

@@ -1,0 +1,1 @@
+"""Reading of a build's layers outside the workers."""

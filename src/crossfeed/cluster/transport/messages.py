@@ -1,0 +1,527 @@
+"""The messages between nodes. Each is MessagePack, optionally followed by Arrow data."""
+
+import re
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from crossfeed.engine.distribution.routing import Channel
+from crossfeed.engine.step import Step
+from crossfeed.model.access import AccessReport, LookupTotals
+from crossfeed.model.addresses import Address
+from crossfeed.model.hot_keys import HotKeyReport
+from crossfeed.model.partitions import PartitionRange
+from crossfeed.model.plan import Plan
+from crossfeed.model.positions import LogOffset, Position
+from crossfeed.model.row_errors import NO_ERRORS, ViewErrors
+from crossfeed.model.schema import TableSchema
+from crossfeed.model.status import EgressTotal, SnapshotId, ViewStatus
+from crossfeed.storage.encoding import Extent
+from crossfeed.storage.layers import Layer
+from crossfeed.storage.manifest import ManifestRef
+from crossfeed.storage.records import CaptureRecord, Catalog, ShardId, ViewRecord, get_view_key
+from crossfeed.storage.segments import Segment
+from crossfeed.storage.serving_records import QueryShard
+
+
+class ReplicaId(NamedTuple):
+    """One of the `range_count` partition ranges of a view's build."""
+
+    build: int
+    range_count: int
+    range_index: int
+
+
+class Attempt(NamedTuple):
+    """One try at a commit. It names all objects that the try writes, and later tries compare greater."""
+
+    epoch: int
+    number: int
+
+    def get_object_name(self, build: int, suffix: str) -> str:
+        return f"{get_view_key(build)}/{self.epoch}-{self.number}-{suffix}"
+
+    @staticmethod
+    def is_object_name(name: str) -> bool:
+        return re.fullmatch("[0-9]+-[0-9]+-.+", name.rpartition("/")[2]) is not None
+
+    @staticmethod
+    def parse_object_name(name: str) -> "Attempt":
+        epoch, number, _ = name.rpartition("/")[2].split("-", 2)
+        return Attempt(int(epoch), int(number))
+
+
+class _Message(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class Done(_Message, frozen=True):
+    """The reply to a request that returns nothing."""
+
+
+class Failure(_Message, frozen=True):
+    """The reply to a request that raised. `unreachable_peer` is a worker that this one could not reach."""
+
+    message: str
+    is_data_error: bool
+    unreachable_peer: Address | None = None
+    unreadable_object_name: str = ""
+    is_step_too_large: bool = False
+    is_table_altered: bool = False
+
+
+class WorkerHello(_Message, frozen=True):
+    """A worker's first message. `replicas` says of each replica that it holds whether it last ran steps."""
+
+    address: Address
+    replicas: list[tuple[ReplicaId, bool]]
+
+
+class LeaseOverdue(_Message, frozen=True):
+    """The coordinator has not renewed its lease in time, so another one may have taken over."""
+
+
+class CompactorHello(_Message, frozen=True):
+    pass
+
+
+class CaptureCounters(msgspec.Struct, frozen=True):
+    """Totals since the capture process started."""
+
+    change_count: int = 0
+    written_byte_count: int = 0
+    egress: tuple[EgressTotal, ...] = ()
+
+
+class CaptureReport(_Message, frozen=True):
+    """A capture's durable record with a current `complete_at`, and why it cannot read its source, if so.
+
+    Attributes:
+        is_blocked: A retry will not cure `error`. The schema of a table may have changed.
+        backfill_errors: By build, why its backfill or repair is suspended while the log goes on.
+        history_start: The offset from which lookups are exact, if a build needs them and there is one.
+        segments: By name, the headers of the log's segments since the last report.
+        wait: What capture has long been waiting for, without an error.
+        unreadable_object_names: The objects of views that a repair has found missing or corrupt.
+        catalog_revision: No session that has written to `record` followed a later catalog.
+    """
+
+    shard_id: ShardId
+    record: CaptureRecord
+    error: str | None
+    counters: CaptureCounters = CaptureCounters()
+    is_blocked: bool = False
+    backfill_errors: dict[int, str] = {}
+    history_start: LogOffset | None = None
+    segments: dict[str, Segment] = {}
+    wait: str | None = None
+    unreadable_object_names: tuple[str, ...] = ()
+    catalog_revision: int = 0
+
+
+class ReadViews(_Message, frozen=True):
+    """Capture asks the coordinator for its part of the view records. It has `catalog_revision` already."""
+
+    shard_id: ShardId
+    catalog_revision: int
+
+
+class ViewsRead(_Message, frozen=True):
+    """`revision` is the highest among the catalog and the records. `catalog` is None if it is unchanged."""
+
+    revision: int
+    catalog_revision: int
+    catalog: Catalog | None
+    records: list[ViewRecord]
+
+
+class LookUpRows(_Message, frozen=True):
+    """Read rows of `table` as of `position`. A worker sends it, and the coordinator relays it to capture.
+
+    Attributes:
+        keys: The compressed argument of `SourceSession.look_up_rows`.
+        page_token: If set, the argument of `SourceSession.read_page`, and `keys` is empty.
+    """
+
+    shard_id: ShardId
+    table: TableSchema
+    position: Position
+    keys: bytes = b""
+    page_token: bytes | None = None
+
+
+class RowsFound(_Message, frozen=True):
+    """Compressed rows, with the source's traffic for them."""
+
+    rows: bytes
+    query_count: int
+    source_byte_count: int
+    next_page_token: bytes | None = None
+
+
+class ReadHead(_Message, frozen=True):
+    """Asks for the head of a shard's log. A gateway sends it, and the coordinator relays it to capture."""
+
+    shard_id: ShardId
+
+
+class HeadRead(_Message, frozen=True):
+    """A log offset that includes every commit before the request.
+
+    If the source was unreachable, `offset` is None and `generation` is the latest that capture knows.
+    """
+
+    generation: int
+    offset: int | None
+
+
+class ReadClock(_Message, frozen=True):
+    pass
+
+
+class ClockRead(_Message, frozen=True):
+    unix_time: float
+
+
+class ReportSettings(_Message, frozen=True):
+    """Asks a node to read its file again, on behalf of `crossfeed apply`. See `settings_check`."""
+
+    public_key: bytes
+
+
+class SettingsReport(_Message, frozen=True):
+    """The settings that a node uses.
+
+    Attributes:
+        has_users: Whether `fingerprints` covers the gateway's users, of which there may be none.
+        restart_keys: The settings that differ in the node's own file, and cannot change while it runs.
+        file_error: Why that file cannot be loaded.
+    """
+
+    node_name: str
+    public_key: bytes
+    fingerprints: dict[str, bytes]
+    has_users: bool
+    restart_keys: list[str]
+    file_error: str
+
+
+class GatewayReport(_Message, frozen=True):
+    """By build, the oldest manifest sequence number whose objects the gateway may still read.
+
+    `checkpoint_pins` are those that it would need after a restart, so they briefly outlast its connection.
+    """
+
+    pins: dict[int, int]
+    is_exporter: bool = False
+    checkpoint_pins: dict[int, int] = {}
+    unreadable_object_names: tuple[str, ...] = ()
+
+
+class ServedReport(_Message, frozen=True):
+    """What a gateway tells its readers about each view, by name. It is used only for monitoring."""
+
+    address: Address
+    views: dict[str, ViewStatus]
+
+
+class ViewReport(_Message, frozen=True):
+    """A committed record with current `complete_at` times, and the backfill's progress or the error."""
+
+    record: ViewRecord
+    message: str
+    is_stopped: bool
+    access: tuple[AccessReport, ...] = ()
+
+
+class QueryNodeReport(_Message, frozen=True):
+    """A query node's state, which it sends whenever that changes. The dictionaries are by build.
+
+    Attributes:
+        shard_index: None while the node holds no shard.
+        served_sequences: The sequence number of the newest manifest that the node can answer at.
+        pins: As in `GatewayReport`, like `checkpoint_pins`.
+    """
+
+    address: Address
+    shard_count: int
+    shard_index: int | None = None
+    served_sequences: dict[int, int] = {}
+    pins: dict[int, int] = {}
+    errors: dict[int, str] = {}
+    checkpoint_pins: dict[int, int] = {}
+    unreadable_object_names: tuple[str, ...] = ()
+
+    @property
+    def shard(self) -> QueryShard | None:
+        return None if self.shard_index is None else QueryShard(self.shard_index, self.shard_count)
+
+
+class ShardAssignment(_Message, frozen=True):
+    """All that a query node follows. Until the next one, each new target comes as a `ViewReport`.
+
+    Attributes:
+        view_names: The catalog's builds.
+        targets: By build, the record to apply.
+    """
+
+    shard: QueryShard
+    view_names: dict[int, str]
+    next_build: int
+    targets: dict[int, ViewRecord]
+    served_ids: list[SnapshotId]
+
+
+class RetainSnapshots(_Message, frozen=True):
+    """Renews a gateway's leases. It fails unless the query node holds `shard`."""
+
+    shard: QueryShard
+    snapshot_ids: set[SnapshotId]
+
+
+class RunFragment(_Message, frozen=True):
+    """Run `sql`, which reads one view, on a query node's shard of it."""
+
+    view_name: str
+    snapshot_id: SnapshotId
+    sql: str
+    time_zone: str
+    user_name: str = ""
+    shard: QueryShard = QueryShard(0, 1)
+    attempt_id: int = 0
+    returns_summaries: bool = False
+
+
+class CancelFragment(_Message, frozen=True):
+    attempt_id: int
+
+
+class FragmentRows(_Message, frozen=True):
+    """A compressed table with part of a fragment's result. `byte_count` is its uncompressed size."""
+
+    attempt_id: int
+    data: bytes
+    byte_count: int
+
+
+class FragmentDone(_Message, frozen=True):
+    """The reply to `RunFragment`.
+
+    Attributes:
+        outcome: `unavailable` if the node has yet to reach the snapshot, and `lost` if it is past it.
+        error: The SQLSTATE, message and hint of a query that has `failed`.
+    """
+
+    outcome: Literal["complete", "failed", "unavailable", "lost"]
+    last_rows: FragmentRows | None = None
+    error: tuple[str, str, str | None] | None = None
+
+
+class SynchronizeReplica(_Message, frozen=True):
+    """Create the replica if necessary, end any step that it is running, and bring it to `head`."""
+
+    replica_id: ReplicaId
+    plan: Plan
+    head: ManifestRef
+
+
+class ReleaseReplica(_Message, frozen=True):
+    replica_id: ReplicaId
+
+
+class LookupTarget(msgspec.Struct, frozen=True):
+    """Where a step reads a partial mirror's table: the position of each shard, and the pages that are due."""
+
+    table: TableSchema
+    positions: list[Position]
+    page_tokens: dict[int, bytes] = {}
+
+
+MAX_REVERSIBLE_STEP_COUNT = 2
+"""The steps of one version that a replica can roll back without being loaded again."""
+
+
+class RunStep(_Message, frozen=True):
+    """Run one step of an attempt to get from the manifest `base` to `target`.
+
+    Attributes:
+        peers: By range index, the workers to which this range sends.
+        reads: The segment parts that this range reads and distributes, in log order.
+        lookup_targets: By mirror name, for the range that makes its lookups.
+        committed_sequence: That of the newest committed manifest, if `base` is not committed yet.
+        max_deferred_size: The largest share of a layer that the range may leave to the sender to write.
+        row_slice: An index and a count of equal slices. Only that slice of each of `reads` is the input.
+    """
+
+    replica_id: ReplicaId
+    attempt: Attempt
+    step_index: int
+    base: ManifestRef
+    target: ManifestRef
+    peers: dict[int, Address]
+    step: Step
+    reads: list[tuple[Channel, Extent]]
+    lookup_targets: dict[str, LookupTarget] = {}
+    committed_sequence: int | None = None
+    max_deferred_size: int = 0
+    row_slice: tuple[int, int] | None = None
+
+
+class MirrorActivity(msgspec.Struct, frozen=True, array_like=True):
+    """What a step has done to one range of a mirror. A shard whose scan has ended has no next token."""
+
+    inserted_count: int
+    inserted_size: int
+    deleted_count: int
+    lookups: LookupTotals | None
+    next_page_tokens: dict[int, bytes]
+
+
+class StepDone(_Message, frozen=True):
+    """The range's share of the step's layer, which is durable unless it is in `deferred_data`.
+
+    See `StepResult` for the other fields.
+    """
+
+    pieces: Layer
+    next_row_id: int
+    mirrors: dict[str, MirrorActivity] = {}
+    hot_key_reports: dict[str, HotKeyReport] = {}
+    errors: ViewErrors = NO_ERRORS
+    deferred_data: bytes = b""
+
+
+class RunGroupStep(_Message, frozen=True):
+    """Forward each request to its worker, and write the shares that they defer.
+
+    A forwarded request may arrive after a later one. That only costs time, because each names its base.
+    """
+
+    requests: list[tuple[Address, RunStep]]
+
+
+class GroupStepDone(_Message, frozen=True):
+    """The first of `results` has the pieces of all, which are durable."""
+
+    results: list[StepDone]
+
+
+class QueryReplica(_Message, frozen=True):
+    replica_id: ReplicaId
+
+
+class ReplicaActivity(_Message, frozen=True):
+    """The time that the replica has worked on its last step, without waiting for other workers.
+
+    `store_wait_seconds` is the age of the worker's oldest unanswered request to the object store.
+    """
+
+    busy_seconds: float
+    store_wait_seconds: float = 0.0
+
+
+class ProbeNode(_Message, frozen=True):
+    """Measure how much the node's host delays it."""
+
+
+class NodeProbed(_Message, frozen=True):
+    delay_seconds: float
+
+
+class ExchangeData(_Message, frozen=True):
+    """One range's message to `replica_id` in one round. `tables` has the channel and size of each table."""
+
+    replica_id: ReplicaId
+    attempt: Attempt
+    step_index: int
+    round_index: int
+    sender_index: int
+    tables: list[tuple[Channel, int]]
+
+
+class MergeLayers(_Message, frozen=True):
+    layers: tuple[Layer, ...]
+    partitions: PartitionRange
+    name_prefix: str
+
+
+class LayersMerged(_Message, frozen=True):
+    pieces: Layer
+
+
+class DonorColumns(msgspec.Struct, frozen=True):
+    """`columns` of the mirror `mirror_name`, in the build with `plan` at `manifest`.
+
+    If not `is_trusted`, repair checks the copied rows, so those that cannot be read may be left out.
+    """
+
+    plan: Plan
+    manifest: ManifestRef
+    mirror_name: str
+    columns: tuple[str, ...]
+    is_trusted: bool
+
+
+class CopyMirror(_Message, frozen=True):
+    """Write the seed of `table` for `partitions`.
+
+    Attributes:
+        scanned_table: The key and the columns that no donor has. `chunks` has the shard and the name of
+            each segment that holds them.
+    """
+
+    table: TableSchema
+    donors: list[DonorColumns]
+    scanned_table: TableSchema | None
+    chunks: list[tuple[int, str]]
+    partitions: PartitionRange
+    name_prefix: str
+
+
+class MirrorCopied(_Message, frozen=True):
+    segment_count: int
+
+
+Message = (
+    Done
+    | Failure
+    | WorkerHello
+    | LeaseOverdue
+    | CompactorHello
+    | CaptureReport
+    | ReadViews
+    | ViewsRead
+    | LookUpRows
+    | RowsFound
+    | ReadHead
+    | HeadRead
+    | ReadClock
+    | ClockRead
+    | ReportSettings
+    | SettingsReport
+    | GatewayReport
+    | ServedReport
+    | ViewReport
+    | QueryNodeReport
+    | ShardAssignment
+    | RetainSnapshots
+    | RunFragment
+    | CancelFragment
+    | FragmentRows
+    | FragmentDone
+    | SynchronizeReplica
+    | ReleaseReplica
+    | RunStep
+    | StepDone
+    | RunGroupStep
+    | GroupStepDone
+    | QueryReplica
+    | ReplicaActivity
+    | ProbeNode
+    | NodeProbed
+    | ExchangeData
+    | MergeLayers
+    | LayersMerged
+    | CopyMirror
+    | MirrorCopied
+)

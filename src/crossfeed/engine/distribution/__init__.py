@@ -1,0 +1,1 @@
+"""Which range holds a row, and how rows travel between ranges."""

@@ -1,0 +1,1 @@
+"""The delta rules of joins, over tuples of slots."""

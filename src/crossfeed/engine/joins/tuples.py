@@ -1,0 +1,152 @@
+"""Joined rows as tuples of slots, and the reading of their columns."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Indexes, Mask
+from crossfeed.engine.joins.join_index import JoinIndex
+from crossfeed.engine.relations.error_causes import find_error_cells, sample_cell_errors
+from crossfeed.engine.relations.layout import RelationLayout
+from crossfeed.engine.relations.relation import Relation
+from crossfeed.model.plan import Expression, InputColumn, Stage, conjoin_expressions
+from crossfeed.model.row_errors import ErrorSample
+
+Tuples = list[Indexes]
+"""One array of slots per input joined so far, all of the same length. Slot -1 is padding."""
+
+_NO_ROW_ID = pa.scalar(0, pa.int64())
+_BATCH_ROW_COUNT = 250_000
+
+
+def take_tuples(tuples: Tuples, selection: Indexes | Mask | slice) -> Tuples:
+    return [slots[selection] for slots in tuples]
+
+
+def concatenate_tuples(parts: Sequence[Tuples]) -> Tuples:
+    return parts[0] if len(parts) == 1 else [np.concatenate(slots) for slots in zip(*parts, strict=True)]
+
+
+def split_tuples(tuples: Tuples) -> Iterator[Tuples]:
+    for start in range(0, len(tuples[0]), _BATCH_ROW_COUNT):
+        yield take_tuples(tuples, slice(start, start + _BATCH_ROW_COUNT))
+
+
+def iterate_equal_pairs(left: Indexes, right: Indexes) -> Iterator[tuple[Indexes, Indexes]]:
+    """Yield one or more batches of all pairs of indexes at which `left` and `right` have the same value."""
+    order = np.argsort(right, kind="stable")
+    starts, ends = (np.searchsorted(right[order], left, side) for side in ("left", "right"))
+    batch_numbers = np.cumsum(ends - starts) // _BATCH_ROW_COUNT
+    for batch in np.split(np.arange(len(left)), np.flatnonzero(np.diff(batch_numbers)) + 1):
+        counts = ends[batch] - starts[batch]
+        offsets = np.repeat(ends[batch] - np.cumsum(counts), counts) + np.arange(counts.sum())
+        yield np.repeat(batch, counts), order[offsets]
+
+
+def pad_tuples(tuples: Tuples) -> Tuples:
+    return [*tuples, np.full(len(tuples[0]), -1)]
+
+
+def _find_early_filters(stage: Stage, input_count: int) -> dict[int, Expression]:
+    """Return, by input below `input_count`, the conjuncts of the filter that can follow its join at once.
+
+    Before the first join with several matches, tuples do not multiply, so the filter can wait.
+    """
+    conjuncts = stage.filter.list_conjuncts() if stage.filter else ()
+    last_inputs = [max((item.input_index for item in c.arguments), default=0) for c in conjuncts]
+    return {
+        right: condition
+        for right in range(min(stage.key_inputs[1:], default=input_count), input_count)
+        if right in last_inputs
+        and (
+            condition := conjoin_expressions(
+                [c for c, last in zip(conjuncts, last_inputs, strict=True) if last <= right]
+            )
+        )
+    }
+
+
+class TupleReader:
+    """The inputs of `stage`. The dictionaries are by the index of the right input.
+
+    `early_filters` cover only the first `filtered_input_count` inputs, if that is given.
+    """
+
+    def __init__(
+        self,
+        stage: Stage,
+        relations: Mapping[str, Relation],
+        layouts: Mapping[str, RelationLayout],
+        filtered_input_count: int | None = None,
+    ) -> None:
+        self.early_filters = _find_early_filters(stage, filtered_input_count or len(stage.inputs))
+        self.stage = stage
+        self.tie_breaker_name = layouts[stage.name].tie_breaker_name
+        self.relations = [relations[name] for name in stage.inputs]
+        self.layouts = [layouts[name] for name in stage.inputs]
+        self.joins = dict(enumerate(stage.joins, start=1))
+        self.left_indexes: dict[int, JoinIndex] = {}
+        self.right_indexes: dict[int, JoinIndex] = {}
+        for right, join in self.joins.items():
+            left, pairs = join.left_input, join.pruning_columns
+            self.left_indexes[right] = JoinIndex(
+                self.relations[left], self.layouts[left], join.left_columns, [name for name, _ in pairs]
+            )
+            self.right_indexes[right] = JoinIndex(
+                self.relations[right], self.layouts[right], join.right_columns, [name for _, name in pairs]
+            )
+
+    def is_selective(self, right: int) -> bool:
+        """Return whether an expression may reject a tuple that ends with a key match in the input `right`."""
+        return self.joins[right].condition is not None or right in self.early_filters
+
+    def create_indexes(self) -> None:
+        for index in (*self.left_indexes.values(), *self.right_indexes.values()):
+            index.create_index()
+
+    def read_column(self, column: InputColumn, tuples: Tuples) -> pa.Array:
+        return self.read_columns([column], tuples)[column]
+
+    def read_columns(self, columns: Iterable[InputColumn], tuples: Tuples) -> dict[InputColumn, pa.Array]:
+        """Return `columns` for each of `tuples`, visiting each input's rows once."""
+        columns_by_input = defaultdict(list)
+        for column in dict.fromkeys(columns):
+            columns_by_input[column.input_index].append(column)
+        arrays: dict[InputColumn, pa.Array] = {}
+        for index, group in columns_by_input.items():
+            names = self.layouts[index].get_stored_names(column.name for column in group)
+            arrays.update(zip(group, self.relations[index].read_columns(names, tuples[index]), strict=True))
+        return arrays
+
+    def read_keys(self, tuples: Tuples) -> list[pa.Array]:
+        """Return the key columns of the stage's output."""
+        return self.read_row_ids(self.stage.key_inputs, tuples)
+
+    def read_row_ids(self, input_indexes: Iterable[int], tuples: Tuples) -> list[pa.Array]:
+        return [
+            array.fill_null(_NO_ROW_ID) if array.null_count else array
+            for index in input_indexes
+            for array in self.relations[index].read_columns(self.relations[index].key_names, tuples[index])
+        ]
+
+    def find_unknown_keys(self, right: int, tuples: Tuples) -> Mask | None:
+        """Return which `tuples` have an error in the left key of the input `right`, or None if none has."""
+        left = self.joins[right].left_input
+        relation, layout, masks = self.relations[left], self.layouts[left], []
+        if len(relation.error_slots):
+            names = layout.select_blocking_columns(self.joins[right].left_columns)
+            masks = [find_error_cells(relation, layout, name, tuples[left]) for name in names]
+        if left and (inherited := self.find_unknown_keys(left, tuples)) is not None:
+            masks.append(inherited)
+        return np.logical_or.reduce(masks) if masks else None
+
+    def sample_right_key_errors(self, first_input: int, range_index: int) -> ErrorSample:
+        """Return the errors in right keys from `first_input` on. Their rows might match any tuple."""
+        sample = ErrorSample()
+        for right in range(first_input, len(self.relations)):
+            if range_index == 0 or not self.layouts[right].is_replicated:
+                names = self.layouts[right].select_blocking_columns(self.joins[right].right_columns)
+                sample += sample_cell_errors(self.relations[right], self.layouts[right], names)
+        return sample

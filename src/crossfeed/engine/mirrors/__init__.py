@@ -1,0 +1,1 @@
+"""The resolution of a source's changes against a mirror."""

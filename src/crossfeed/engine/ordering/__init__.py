@@ -1,0 +1,1 @@
+"""The order of ranked rows, and indexes by that order."""

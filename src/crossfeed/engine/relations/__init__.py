@@ -1,0 +1,1 @@
+"""The rows that a worker stores, and their columns."""

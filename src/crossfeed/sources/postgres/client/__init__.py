@@ -1,0 +1,1 @@
+"""Connections, and what all other parts need to talk to the server."""

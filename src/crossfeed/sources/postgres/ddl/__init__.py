@@ -1,0 +1,1 @@
+"""Detection of DDL, and the changes that it causes without row events."""

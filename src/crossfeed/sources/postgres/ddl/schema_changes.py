@@ -1,0 +1,720 @@
+"""Detection of DDL that changes a captured table's values without row events.
+
+The log has no DDL, so the catalog is compared with its last accepted version before each checkpoint.
+That is sufficient for two reasons:
+
+- The comparison uses OIDs and the xids of catalog rows, which also show a change that was reverted.
+- The catalog is read after the log, so it shows each DDL statement before the checkpoint, unless that
+  statement's commit is logged but not yet visible. So `blocked_tables` holds back a table while a transaction
+  that could be in that state has modified one of its catalog rows.
+
+A partition can be made unlogged, written and made logged again, which leaves only a new file. So a
+partition's new file counts as harmful unless it provably comes from VACUUM FULL, CLUSTER or TRUNCATE.
+
+A harmful change is a gap in its table alone, unless it affects the whole publication. If it changes how the
+table is decoded or published, it also ends the session, and the next one captures the table as a new one.
+Partitions that leave or join a table are left to `partition_log`. One that joins and leaves between two
+readings leaves no trace in the catalog. So no checkpoint is given for a position between two readings if its
+parent was invalidated meanwhile, or after a pause. The log's changes to it are ignored, and scans omit it.
+"""
+
+import time
+from collections.abc import Collection, Iterable, Iterator, Sequence
+
+import msgspec
+
+from crossfeed.model.errors import LogGapError, TableRedefinedError
+from crossfeed.model.predicates import Predicate
+from crossfeed.model.schema import TableSchema
+from crossfeed.sources.postgres.client.connection import Connection
+from crossfeed.sources.postgres.client.transactions import (
+    Snapshot,
+    emit_barrier,
+    fetch_head_lsn,
+    list_writers,
+)
+from crossfeed.sources.postgres.ddl.childless_positions import probe_childless_lsn
+from crossfeed.sources.postgres.ddl.invalidations import InvalidationProbe
+from crossfeed.sources.postgres.ddl.object_names import ObjectNames, fetch_object_names, find_name_types
+from crossfeed.sources.postgres.log.pgoutput import Relation
+from crossfeed.sources.postgres.schema.catalog import (
+    Catalog,
+    CatalogColumn,
+    CatalogRelation,
+    CatalogTable,
+    fetch_catalog,
+)
+from crossfeed.sources.postgres.schema.partition_bounds import build_key_predicate
+from crossfeed.sources.postgres.schema.publication import invalidate_decoder_caches
+from crossfeed.sources.postgres.schema.publication_filters import omits_needed_rows
+from crossfeed.sources.postgres.schema.tables import (
+    GENERATED_COLUMNS_VERSION,
+    check_source_types,
+    check_table,
+)
+from crossfeed.sources.postgres.values.types import find_enum_type, iterate_members
+
+_IDLE_READING_INTERVAL_SECONDS, _MAX_READING_INTERVAL_SECONDS = 1.0, 5.0
+_ATTACH_INVALIDATION_VERSION = 150000
+# Creating or attaching a partition modifies no catalog row that is visible before its commit.
+_PARTITION_LOCKS_QUERY = """
+SELECT unnest(array_agg(relation::int8) FILTER (
+    WHERE relation = ANY(%s::oid[]) AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')))
+FROM pg_locks
+WHERE locktype = 'relation' AND granted
+  AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+GROUP BY virtualtransaction
+HAVING bool_or(mode = 'AccessExclusiveLock')
+"""
+_UNFINISHED_QUERY = """
+SELECT xid, status FROM unnest(%s::int8[]) AS xid, pg_xact_status(xid::text::xid8) AS status
+WHERE status <> 'aborted'
+"""
+# ALTER SCHEMA RENAME holds this lock until its commit is visible. GRANT updates the same row, and does not.
+_SCHEMA_RENAME_QUERY = """
+SELECT 1 FROM pg_locks WHERE relation = 'pg_namespace'::regclass AND mode = 'RowExclusiveLock'
+  AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+"""
+# ATTACH PARTITION updates every user column's row. So a table was created as a partition if one of those
+# rows is from the same command as the row of the system column ctid. An open or aborted update, which
+# sets xmax, overwrites cmin. The slot's catalog_xmin keeps VACUUM from clearing that xmax. WAL
+# replay resets cmin, so the transaction must be newer than the session, which a crash or a failover ends.
+# pg_relation_size would wait for a lock.
+_NEW_PARTITION_QUERY = """
+SELECT EXISTS (
+    SELECT FROM pg_attribute u JOIN pg_attribute s USING (attrelid)
+    WHERE attrelid = %(oid)s AND u.attnum > 0 AND NOT u.attisdropped AND s.attname = 'ctid'
+      AND u.xmin = s.xmin AND u.cmin = s.cmin AND u.xmax = 0 AND s.xmax = 0
+      AND age(s.xmin) <= age(%(first_xid)s::text::xid8::xid)),
+    CASE WHEN %(oid)s::oid IN (SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock') THEN false
+        ELSE coalesce(pg_relation_size(%(oid)s::oid), 0) = 0 END,
+    EXISTS (SELECT FROM pg_class WHERE oid = %(oid)s AND reltuples < 0)
+"""
+# File nodes come from the OID counter. TRUNCATE gives consecutive ones to a table without a TOAST table and
+# to its first index. Between those two, every other rewrite creates the row type of a transient table.
+_TRUNCATED_QUERY = """
+SELECT 1 FROM pg_index JOIN pg_class i ON i.oid = indexrelid
+WHERE indrelid = %s AND i.relfilenode::int8 = %s::int8 + 1
+"""
+_PUBLISHED_COLUMNS_QUERY = """
+SELECT attname FROM pg_attribute
+WHERE attrelid = %s AND attnum > 0 AND NOT attisdropped AND (attgenerated = '' OR attgenerated = 's' AND %s)
+ORDER BY attnum
+"""
+
+
+class CapturedSchema(msgspec.Struct):
+    """The last accepted catalog.
+
+    Attributes:
+        columns: The captured columns, by table name.
+        empty_partitions: OIDs of partitions that were empty, and have had no row in the log since.
+        altered_until: By table name, an LSN that follows the last change to a captured column's catalog row.
+        added_until: By OID, an LSN that follows the addition of a partition, until a checkpoint passes it.
+        object_names: By the name of each OID alias type, such as `regclass`, that a captured column has.
+        rename_ranges: Exclusive bounds of the LSNs at which a table may have had another name, or a
+            partition or child that no reading showed.
+        truncation_ranges: Likewise, where a table with a new file may have had a child.
+    """
+
+    catalog: Catalog = Catalog()
+    columns: dict[str, list[str]] = {}
+    empty_partitions: set[int] = set()
+    altered_until: dict[str, int] = {}
+    added_until: dict[int, int] = {}
+    object_names: dict[str, ObjectNames] = {}
+    rename_ranges: list[tuple[int, int]] = []
+    truncation_ranges: list[tuple[int, int]] = []
+
+
+class Removal(msgspec.Struct, frozen=True):
+    """The partition `name` has left its table. `predicate` selects its keys, if they are known."""
+
+    table_name: str
+    name: str
+    oid: int
+    predicate: Predicate | None
+    is_empty: bool
+
+
+class Attachment(msgspec.Struct, frozen=True):
+    """The partition `name` joined its table before `lsn`, with rows that may not be in the log.
+
+    `lsn` is None for an inheritance child, until it has been published.
+    """
+
+    table_name: str
+    name: str
+    oid: int
+    lsn: int | None
+
+
+class SchemaMonitor:
+    """Keeps `schema` up to date for `tables`, as long as their values are unaffected.
+
+    Attributes:
+        min_checkpoint_lsn: Before this LSN, a table may have had rows that are in neither the log nor the
+            table's present state.
+        removals, attachments: The events that have not been converted to changes yet.
+        gaps: The next checkpoint's `LogBatch.table_gaps`.
+        has_unlogged_changes: Whether rows may have changed without row events since the last checkpoint.
+        new_table_names: The tables whose log starts after the last reading of the catalog. A partition that
+            the next reading adds to one of them may have rows from before that start.
+        has_stale_decoder: Whether a decoding process goes on omitting a table after that has been attached.
+        decoder_restart_lsns: If so, decoding must start again once the log has passed each of these.
+        detaching_xid: If so, a transaction that has tried to detach a partition during the session. A decoder
+            that has streamed it omits that partition after a rollback. A new one skips the transaction.
+        childless_lsns: Ascending LSNs that are exact even within `CapturedSchema.truncation_ranges`.
+    """
+
+    def __init__(self, connection: Connection, tables: Sequence[TableSchema], schema: CapturedSchema) -> None:
+        self.schema = schema
+        self.min_checkpoint_lsn = 0
+        self.removals: list[Removal] = []
+        self.attachments: list[Attachment] = []
+        self.gaps: dict[str, str] = {}
+        self.has_unlogged_changes = False
+        self.new_table_names: set[str] = set()
+        self.has_stale_decoder = connection.info.server_version < _ATTACH_INVALIDATION_VERSION
+        self.decoder_restart_lsns: set[int] = set()
+        self.detaching_xid: int | None = None
+        self.childless_lsns: list[int] = []
+        self._removed_oids: set[int] = set()
+        self._probe = InvalidationProbe()
+        self._read_at = float("-inf")
+        self._log_lsn = 0
+        self._verified_lsn = 0  # The accepted catalog shows all DDL that committed before it.
+        if schema.rename_ranges or schema.truncation_ranges:
+            # After a failover, the log need not reach their ends.
+            self.min_checkpoint_lsn = fetch_head_lsn(connection)
+            schema.rename_ranges, schema.truncation_ranges = [], []
+        self._label = connection.context.label
+        self._tables = tables
+        self._reading = fetch_catalog(connection, [table.name for table in tables])
+        self._first_xid = self._reading.snapshot.xmax
+        self._forget_retyped_columns()
+        for name, cause in self._find_redefinitions().items():
+            self.add_gap(name, cause)
+            del schema.columns[name]
+        for table in (item for item in tables if item.name in schema.columns):
+            is_replaced = schema.catalog.get_filter(table.name) != self._reading.catalog.get_filter(
+                table.name
+            )
+            if is_replaced and omits_needed_rows(connection, self._reading.catalog, table):
+                self.add_gap(table.name, "another process replaced its row filter")
+                del schema.columns[table.name]
+        self._detach_attempts: set[tuple[int, int, bool]] = set()
+        self._accept_catalog(connection)
+
+    def capture_all_columns(self, connection: Connection, captured_tables: Sequence[TableSchema]) -> None:
+        """Monitor all columns of `captured_tables`, which must be published, and forget the other tables."""
+        self._tables, names = captured_tables, {table.name for table in captured_tables}
+        self.gaps = {name: cause for name, cause in self.gaps.items() if name in names}
+        self.removals = [item for item in self.removals if item.table_name in names]
+        self.attachments = [item for item in self.attachments if item.table_name in names]
+        self._refresh_catalog(connection)
+        self._check_filters(connection)
+        # The log has not followed the partitions of a table that no session captured for a time.
+        tables = [item for name, item in self.schema.catalog.tables.items() if name in self.schema.columns]
+        self.schema.empty_partitions &= {leaf.oid for table in tables for leaf in table.leaves}
+        self.schema.columns = {
+            table.name: [column.name for column in table.value_columns] for table in self._tables
+        }
+        self._detach_attempts = self._fetch_detach_attempts(connection)
+
+    def check_catalog(self, connection: Connection, ignores_locks: bool) -> tuple[Snapshot | None, set[str]]:
+        """Return a snapshot, and the tables for which it may lack DDL that is in the log received so far.
+
+        If a table's partitions may be changing, the catalog is read only with `ignores_locks`.
+        """
+        tables = self.schema.catalog.tables
+        parent_oids = {
+            name: {relation.oid for relation in table.relations if relation.kind == "p" or table.children}
+            for name, table in tables.items()
+        }
+        altered_names = set()
+        # Locks are released after the commit is visible, so they must be read before the catalog.
+        if all_oids := list(set().union(*parent_oids.values())):
+            locked_oids = {oid for (oid,) in connection.query(_PARTITION_LOCKS_QUERY, [all_oids])}
+            altered_names = {name for name, oids in parent_oids.items() if oids & locked_oids}
+        if altered_names and not ignores_locks:
+            return None, altered_names
+        previous, previous_lsn = self.schema.catalog, self._reading.flush_lsn
+        self._refresh_catalog(connection)
+        self._check_invalidations(connection)
+        self._check_detach_attempts(connection)
+        while self.new_table_names:
+            self._forget_empty_partitions(self.new_table_names.pop())
+        if self.schema.catalog is not previous:
+            for table in self._tables:
+                check_source_types(connection.context.label, self.schema.catalog, table)
+            self._check_filters(connection)
+        self._check_object_names(connection)
+        altered_names |= self._find_altered_tables(connection)
+        if not altered_names:
+            self._verified_lsn = previous_lsn
+        return self._reading.snapshot, altered_names
+
+    def allows_checkpoint(self, lsn: int) -> bool:
+        """Return whether the tables' rows are known at `lsn`, which has passed `min_checkpoint_lsn`."""
+        schema = self.schema
+        ranges = schema.rename_ranges + ([] if lsn in self.childless_lsns else schema.truncation_ranges)
+        return not (self.attachments or any(start < lsn < end for start, end in ranges))
+
+    def allows_split(self) -> bool:
+        """Return whether the session may stop before the LSN that its reader has reached."""
+        return not (self.attachments or self.decoder_restart_lsns)
+
+    def is_reading_due(self) -> bool:
+        """Return whether to read the catalog although the log is idle, so that no pause arises."""
+        is_idle = time.monotonic() - self._read_at > _IDLE_READING_INTERVAL_SECONDS
+        return is_idle and (self._has_partitions() or bool(self.schema.rename_ranges))
+
+    def skip_unobserved_positions(self, connection: Connection, lsn: int) -> None:
+        """Call after each successful `check_catalog`, with the `lsn` that the log has reached."""
+        self._log_lsn = lsn
+        previous_read_at, self._read_at = self._read_at, time.monotonic()
+        if (
+            self._read_at - previous_read_at > _MAX_READING_INTERVAL_SECONDS
+            and self._has_partitions()
+            and (head_lsn := fetch_head_lsn(connection)) > lsn
+        ):
+            self.min_checkpoint_lsn = head_lsn
+
+    def check_column_order(
+        self, connection: Connection, table_name: str, relation: Relation, column_names: Collection[str]
+    ) -> None:
+        """Detect that the log has another column under a name, which has been given back since."""
+        has_generated_columns = connection.info.server_version >= GENERATED_COLUMNS_VERSION
+        current = connection.query(_PUBLISHED_COLUMNS_QUERY, [relation.oid, has_generated_columns])
+        if listed := self.schema.catalog.get_filter(table_name).columns:
+            current = [(name,) for (name,) in current if name in listed]
+        for index, column in enumerate(relation.columns):
+            if column.name in column_names and current[index : index + 1] != [(column.name,)]:
+                cause = (
+                    f"{relation.name} was altered, and another column may have had the name {column.name!r}"
+                )
+                self.skip_changes(connection, table_name, cause)
+
+    def add_gap(self, table_name: str, cause: str) -> None:
+        """Report a gap in one table. `min_checkpoint_lsn` or the log must have passed its `cause`."""
+        self.gaps.setdefault(table_name, self._describe_gap(table_name, cause))
+        self.has_unlogged_changes = True
+
+    def skip_changes(self, connection: Connection, table_name: str, cause: str) -> None:
+        """Report a gap that covers all of a table's changes so far, since one has another layout."""
+        self.min_checkpoint_lsn = fetch_head_lsn(connection)
+        self.add_gap(table_name, cause)
+        check_table(connection, self.schema.catalog, table_name)
+
+    def build_truncation_predicate(self, table_name: str, oid: int) -> Predicate | None:
+        """Return the keys of the truncated partition `oid`. Report a gap if they are unknown."""
+        self.has_unlogged_changes = True
+        predicate = build_key_predicate(self.schema.catalog, table_name, oid, self.schema.added_until)
+        if predicate is None:
+            self.add_gap(table_name, "a partition was truncated")
+        return predicate
+
+    def pass_checkpoint(self, lsn: int) -> dict[str, str]:
+        """Forget the events before the checkpoint `lsn`, and return their gaps."""
+        schema, gaps = self.schema, self.gaps
+        schema.altered_until = {name: end for name, end in schema.altered_until.items() if end > lsn}
+        schema.added_until = {oid: end for oid, end in schema.added_until.items() if end > lsn}
+        schema.rename_ranges = [(start, end) for start, end in schema.rename_ranges if end > lsn]
+        schema.truncation_ranges = [(start, end) for start, end in schema.truncation_ranges if end > lsn]
+        self.childless_lsns = [item for item in self.childless_lsns if item >= lsn]
+        for name in gaps:
+            self._forget_empty_partitions(name)
+        self.gaps, self.has_unlogged_changes, self._removed_oids = {}, False, set()
+        return gaps
+
+    def _has_partitions(self) -> bool:
+        return any(
+            item.root.kind == "p" or item.root.has_subclass for item in self.schema.catalog.tables.values()
+        )
+
+    def _check_filters(self, connection: Connection) -> None:
+        for table in self._tables:
+            if omits_needed_rows(connection, self.schema.catalog, table):
+                raise TableRedefinedError(self._describe_gap(table.name, "its row filter is out of date"))
+
+    def _check_invalidations(self, connection: Connection) -> None:
+        """Call after a reading. If it follows an invalidation, repeat it, so that the probe precedes it."""
+        parent_oids = {
+            relation.oid
+            for table in self.schema.catalog.tables.values()
+            for relation in table.relations
+            if relation.kind == "p" or (table.root.kind == "r" and table.root.has_subclass)
+        }
+        if self._probe.detect_invalidation(connection, parent_oids):
+            self._refresh_catalog(connection)
+            if self._read_at != float("-inf"):  # `skip_unobserved_positions` covers the first reading.
+                self._skip_recent_positions(connection)
+
+    def _check_detach_attempts(self, connection: Connection) -> None:
+        """Set `detaching_xid`.
+
+        An open attempt counts too, because its xid may have overwritten that of an aborted one.
+        """
+        previous, self._detach_attempts = self._detach_attempts, self._fetch_detach_attempts(connection)
+        unread_oids = {item.oid for item in self.attachments if item.lsn in self.decoder_restart_lsns}
+        for oid, xid, _ in self._detach_attempts - previous:
+            if oid not in unread_oids:
+                self.detaching_xid = xid & 0xFFFFFFFF
+
+    def _fetch_detach_attempts(self, connection: Connection) -> set[tuple[int, int, bool]]:
+        """With `has_stale_decoder`, return the OID, `link_xmax` and whether that aborted, by partition."""
+        snapshot, tables = self._reading.snapshot, self._reading.catalog.tables.values()
+        trees = [table for table in tables if self.has_stale_decoder and table.root.kind == "p"]
+        partitions = [item for table in trees for item in table.relations if item.link_xmax]
+        xids = snapshot.widen_xids([item.link_xmax for item in partitions]).tolist()
+        recent_xids = [xid for xid in xids if xid >= snapshot.xmin]
+        statuses = dict(connection.query(_UNFINISHED_QUERY, [recent_xids])) if recent_xids else {}
+        return {(item.oid, xid, xid not in statuses) for item, xid in zip(partitions, xids, strict=True)}
+
+    def _check_object_names(self, connection: Connection) -> None:
+        catalog, table_names = self.schema.catalog, dict[str, set[str]]()
+        for name, column_names in self.schema.columns.items():
+            for column_name in column_names:
+                type_oid = catalog.tables[name].columns[column_name].type_oid
+                for type_name in find_name_types(type_oid, catalog.types):
+                    table_names.setdefault(type_name, set()).add(name)
+        previous, self.schema.object_names = self.schema.object_names, {}
+        for type_name, names in sorted(table_names.items()):
+            current, has_changed = fetch_object_names(connection, type_name, previous.get(type_name))
+            self.schema.object_names[type_name] = current
+            for name in names if has_changed else ():
+                self.min_checkpoint_lsn = fetch_head_lsn(connection)
+                self.add_gap(name, f"an object that a {type_name} value may name was renamed or dropped")
+
+    def _forget_empty_partitions(self, table_name: str) -> None:
+        relations = self.schema.catalog.tables[table_name].relations
+        self.schema.empty_partitions -= {relation.oid for relation in relations}
+
+    def _describe_gap(self, table_name: str, cause: str) -> str:
+        return f"{self._label}: table {table_name!r} changed in a way that the log does not describe: {cause}"
+
+    def _refresh_catalog(self, connection: Connection) -> None:
+        self._reading = fetch_catalog(connection, [table.name for table in self._tables], self._reading)
+        self._accept_catalog(connection)
+
+    def _find_altered_tables(self, connection: Connection) -> set[str]:
+        """Return the tables with DDL that the last reading lacks, and whose commit may be in the log."""
+        tables, snapshot = self.schema.catalog.tables, self._reading.snapshot
+
+        def select_recent_xids(xids: Iterable[int]) -> set[int]:
+            return {
+                xid for xid in snapshot.widen_xids(list(filter(None, xids))).tolist() if xid >= snapshot.xmin
+            }
+
+        table_xids = {
+            name: select_recent_xids(self._list_modifying_xids(name)) for name in self.schema.columns
+        }
+        schema_xids = {name: select_recent_xids(tables[name].name_xmaxes[1:]) for name in table_xids}
+        if not (all_xids := set().union(*table_xids.values(), *schema_xids.values())):
+            return set()
+        # A transaction that is in progress after this query had not released its locks before it.
+        is_renaming = any(schema_xids.values()) and connection.query(_SCHEMA_RENAME_QUERY)
+        statuses = dict(connection.query(_UNFINISHED_QUERY, [list(all_xids)]))
+        renaming_xids = {xid for xid, status in statuses.items() if is_renaming or status != "in progress"}
+        return {
+            name
+            for name in table_xids
+            if table_xids[name] & statuses.keys() or schema_xids[name] & renaming_xids
+        }
+
+    def _list_modifying_xids(self, table_name: str) -> Iterator[int]:
+        catalog = self.schema.catalog
+        table = catalog.tables[table_name]
+        if catalog.publication:
+            yield catalog.publication.xmax
+        for column in (table.columns[name] for name in self.schema.columns[table_name]):
+            yield column.xmax
+            for member in iterate_members(column.type_oid, catalog.types):
+                yield from member.enum_xmaxes
+        yield from table.name_xmaxes[:1]
+        yield from (relation.link_xmax for relation in table.relations)
+        if table.membership:
+            yield table.membership.xmax
+        yield from (child.membership.xmax for child in table.children if child.membership)
+
+    def _forget_retyped_columns(self) -> None:
+        """Only new builds read a column as another type. So it counts as new, and causes no gap."""
+        for table in (item for item in self._tables if item.name in self.schema.columns):
+            old_types = self.schema.catalog.resolve_column_types(table.name)
+            new_types = {
+                item.name: item.type for item in table.value_columns if item.name not in table.primary_key
+            }
+            self.schema.columns[table.name] = [
+                name
+                for name in self.schema.columns[table.name]
+                if new_types.get(name) in (None, old_types[name].sql_type)
+            ]
+
+    def _list_monitored_columns(self, table: TableSchema) -> list[str]:
+        return [name for name in table.value_names if name in self.schema.columns[table.name]]
+
+    def _find_redefinitions(self) -> dict[str, str]:
+        """Return, by table name, the first DDL after which the table counts as a new one."""
+        old, new, causes = self.schema.catalog, self._reading.catalog, {}
+        for table in (item for item in self._tables if item.name in self.schema.columns):
+            if not (old.publication and new.publication and old.publication.xmin == new.publication.xmin):
+                raise LogGapError(self._describe_gap(table.name, "its publication was dropped or altered"))
+            if cause := next(
+                _list_redefinitions(old, new, table.name, self._list_monitored_columns(table)), ""
+            ):
+                causes[table.name] = cause
+        return causes
+
+    def _accept_catalog(self, connection: Connection) -> None:
+        old, new = self.schema.catalog, self._reading.catalog
+        if old is new:
+            return
+        for name, cause in self._find_redefinitions().items():
+            raise TableRedefinedError(self._describe_gap(name, cause))
+        names = [table.name for table in self._tables if table.name in self.schema.columns]
+        changed = [(old.tables[name], new.tables[name]) for name in names]
+        changed = [pair for pair in changed if _may_have_reverted_change(*pair)]
+        if not all(_is_childless_with_new_file(*pair) for pair in changed):
+            self._skip_recent_positions(connection)
+        elif changed:
+            self._skip_positions_before_truncation(connection)
+        for table in self._tables:
+            if table.name not in self.schema.columns:
+                continue
+            column_names = self._list_monitored_columns(table)
+            self._accept_partitions(connection, table.name, old, new)
+            old_table, new_table = old.tables[table.name], new.tables[table.name]
+            if self._may_have_missed_child(old_table.root, new_table.root):
+                self.min_checkpoint_lsn, self.has_unlogged_changes = fetch_head_lsn(connection), True
+            for cause in _find_table_gaps(old.tables[table.name], new.tables[table.name], column_names):
+                self.min_checkpoint_lsn = fetch_head_lsn(connection)
+                self.add_gap(table.name, cause)
+            self._check_partition_files(
+                connection, table.name, old.tables[table.name], new.tables[table.name]
+            )
+            old_columns, new_columns = old.tables[table.name].columns, new.tables[table.name].columns
+            if any(old_columns[name].xmin != new_columns[name].xmin for name in column_names):
+                self.schema.altered_until[table.name] = fetch_head_lsn(connection)
+        self.schema.catalog = new
+
+    def _skip_recent_positions(self, connection: Connection) -> None:
+        """Exclude the positions since the previous reading. A late log keeps its checkpoints before them."""
+        head_lsn = fetch_head_lsn(connection)
+        if self._log_lsn < self._verified_lsn:
+            self.schema.rename_ranges.append((self._verified_lsn, head_lsn))
+        else:
+            self.min_checkpoint_lsn = head_lsn
+
+    def _skip_positions_before_truncation(self, connection: Connection) -> None:
+        """Like `_skip_recent_positions`, but no later truncation excludes the head."""
+        roots = [table.root for table in self._reading.catalog.tables.values()]
+        oids = [root.oid for root in roots if root.kind == "r" and not root.has_subclass]
+        head_lsn, is_childless = probe_childless_lsn(connection, oids)
+        self.schema.truncation_ranges.append((self._verified_lsn, head_lsn))
+        if is_childless:
+            self.childless_lsns.append(head_lsn)
+
+    def _may_have_missed_child(self, old: CatalogRelation, new: CatalogRelation) -> bool:
+        """Return whether an ordinary table's first child may have joined and left between two readings.
+
+        TRUNCATE changes `xmin` too, and could keep a late log from every checkpoint. So here `xmin` counts
+        only at the start of a session.
+        """
+        is_first_reading = self._read_at == float("-inf")
+        return new.kind == "r" and (
+            new.has_subclass > old.has_subclass or (is_first_reading and old.xmin not in (0, new.xmin))
+        )
+
+    def _accept_partitions(self, connection: Connection, name: str, old: Catalog, new: Catalog) -> None:
+        schema, kept_oids = self.schema, _find_kept_oids(old.tables[name], new.tables[name])
+        removed = [leaf for leaf in old.tables[name].leaves if leaf.oid not in kept_oids]
+        added = [relation for relation in new.tables[name].relations if relation.oid not in kept_oids]
+        if not removed and not added:
+            return
+        for leaf in removed:
+            predicate = build_key_predicate(old, name, leaf.oid, schema.added_until)
+            self.removals.append(
+                Removal(name, leaf.name, leaf.oid, predicate, leaf.oid in schema.empty_partitions)
+            )
+            schema.empty_partitions.discard(leaf.oid)
+            self._removed_oids.add(leaf.oid)
+            self.attachments = [a for a in self.attachments if (a.table_name, a.oid) != (name, leaf.oid)]
+        if children := new.tables[name].children:
+            self.attachments += [
+                Attachment(name, c.name, c.oid, None) for c in children if c.oid not in kept_oids
+            ]
+            self.min_checkpoint_lsn, self.has_unlogged_changes = fetch_head_lsn(connection), True
+            return
+        states = self._fetch_partition_states(connection, added)
+        needs_restart = False
+        if self.has_stale_decoder and not all(is_created for is_created, *_ in states):
+            needs_restart = not self._try_refresh_decoder(connection, [item.oid for item in added])
+            states = self._fetch_partition_states(connection, added)  # The log may omit writes until now.
+        lsn, is_logged = fetch_head_lsn(connection), not removed
+        # The log may have changes to these from before they were last added.
+        known_oids = self._removed_oids.union(item.oid for t in old.tables.values() for item in t.relations)
+        attached_oids = {
+            item.oid for item, (is_created, *_) in zip(added, states, strict=True) if not is_created
+        }
+        if needs_restart:
+            lsn = emit_barrier(connection)  # The restart must precede the read, which waits for `lsn`.
+            self.decoder_restart_lsns.add(lsn)
+        for relation, (_, is_empty, is_unvacuumed) in zip(added, states, strict=True):
+            schema.added_until[relation.oid] = lsn
+            if relation.kind == "p":
+                continue
+            # A partition's rows are not published until all of its ancestors have joined the table.
+            is_created = attached_oids.isdisjoint(
+                item.oid for item in new.tables[name].list_path_to_root(relation.oid)
+            )
+            # Otherwise it may have had rows that the log lacks, or lost rows that the log has.
+            has_only_logged_rows = relation.file_node == relation.oid and (
+                is_created or (is_empty and is_unvacuumed)
+            )
+            needs_read = relation.oid in known_oids or (needs_restart and not is_created)
+            if needs_read or not has_only_logged_rows:
+                self.attachments.append(Attachment(name, relation.name, relation.oid, lsn))
+                is_logged = False
+            else:
+                schema.empty_partitions.add(relation.oid)
+        if not is_logged:
+            self.min_checkpoint_lsn, self.has_unlogged_changes = lsn, True
+
+    def _fetch_partition_states(
+        self, connection: Connection, relations: list[CatalogRelation]
+    ) -> list[tuple[bool, ...]]:
+        """Return whether each relation was created as a partition, is empty, and was never vacuumed."""
+        return [
+            connection.query(_NEW_PARTITION_QUERY, {"oid": relation.oid, "first_xid": self._first_xid})[0]
+            for relation in relations
+        ]
+
+    def _try_refresh_decoder(self, connection: Connection, oids: list[int]) -> bool:
+        """Return whether the log will have each change to the attached `oids` that is not yet visible."""
+        attempts = self._fetch_detach_attempts(connection)
+        if not invalidate_decoder_caches(connection) or list_writers(connection, oids):
+            return False
+        self._detach_attempts |= {attempt for attempt in attempts if attempt[0] in oids}
+        return True
+
+    def _check_partition_files(
+        self, connection: Connection, name: str, old: CatalogTable, new: CatalogTable
+    ) -> None:
+        for relation in _list_rewritten_relations(old, new):
+            if relation.oid != new.root.oid:
+                if not connection.query(_TRUNCATED_QUERY, [relation.oid, relation.file_node]):
+                    self.add_gap(
+                        name, f"partition {relation.name} was rewritten, and may have been unlogged meanwhile"
+                    )
+                self.min_checkpoint_lsn = fetch_head_lsn(connection)
+
+
+def _may_have_reverted_change(old: CatalogTable, new: CatalogTable) -> bool:
+    """Return whether the table may have had another name, or a child before ANALYZE reset its flag."""
+    is_replaced = new.root.kind == "r" and old.root.xmin not in (0, new.root.xmin)
+    return is_replaced or old.name_xmins not in ((), new.name_xmins)
+
+
+def _is_childless_with_new_file(old: CatalogTable, new: CatalogTable) -> bool:
+    """Return whether the change looks like TRUNCATE of a table without children."""
+    has_subclass = old.root.has_subclass or new.root.has_subclass
+    return old.name_xmins == new.name_xmins and old.root.file_node != new.root.file_node and not has_subclass
+
+
+def _find_kept_oids(old: CatalogTable, new: CatalogTable) -> set[int]:
+    """Return the relations that have been linked to the root without interruption."""
+    old_links = {relation.oid: relation.link_xmin for relation in old.relations}
+    linked = [relation for relation in new.relations if old_links.get(relation.oid) == relation.link_xmin]
+    kept_oids = {new.root.oid}
+    while children := {relation.oid for relation in linked if relation.parent_oid in kept_oids} - kept_oids:
+        kept_oids |= children
+    return kept_oids
+
+
+def _list_rewritten_relations(old: CatalogTable, new: CatalogTable) -> list[CatalogRelation]:
+    previous = {relation.oid: relation for relation in old.relations}
+    kept_oids = _find_kept_oids(old, new)
+    return [
+        item
+        for item in new.relations
+        if item.oid in kept_oids and _may_be_rewritten(previous[item.oid], item)
+    ]
+
+
+def _find_table_gaps(old: CatalogTable, new: CatalogTable, column_names: list[str]) -> Iterator[str]:
+    """Yield a description of each change that may have affected the columns, but not their decoding."""
+    for name in column_names if _list_rewritten_relations(old, new) else ():
+        if _may_be_retyped(old.columns[name], new.columns[name]):
+            yield f"column {name!r} was altered and the table rewritten, as by ALTER COLUMN TYPE ... USING"
+    previous = {relation.oid: old.get_key_index_oids(relation) for relation in (old.root, *old.children)}
+    kept = (relation for relation in (new.root, *new.children) if relation.oid in previous)
+    if old.key and any(
+        previous[relation.oid].isdisjoint(new.get_key_index_oids(relation)) for relation in kept
+    ):
+        yield "its key was dropped and created again, so it may have had duplicates"
+
+
+def _list_redefinitions(
+    old: Catalog, new: Catalog, table_name: str, column_names: list[str]
+) -> Iterator[str]:
+    """Describe each change to how a table is decoded or published. Only the first is meaningful."""
+    old_table, new_table = old.tables[table_name], new.tables.get(table_name)
+    if new_table is None or new_table.root.oid != old_table.root.oid:
+        yield "it was dropped or renamed" + (", and another table has its name" if new_table else "")
+        return
+    if (
+        not new_table.membership
+        or old.get_filter(table_name).first_oid != new.get_filter(table_name).first_oid
+    ):
+        yield "it was removed from its publication"
+    if new_table.children and not old_table.children:
+        yield f"{new_table.children[0].name} now inherits from it"
+    if old_table.children and not new_table.children:
+        yield "its last inheritance child has left it"
+    old_memberships = {child.oid: child.membership.oid for child in old_table.children if child.membership}
+    for child in new_table.children:
+        if not new_table.can_identify_rows(child):
+            yield f"its child {child.name} lacks its key"
+        if child.oid in old_memberships and old_memberships[child.oid] != (
+            child.membership and child.membership.oid
+        ):
+            yield f"its child {child.name} was removed from its publication"
+    for relation in new_table.filtered_descendants:
+        kind = "child" if new_table.children else "partition"
+        yield f"its {kind} {relation.name} is published with a row filter or a column list"
+    for relation in new_table.leaves:
+        if relation.kind != "r" or relation.persistence != "p":
+            yield f"{relation.name} is unlogged or foreign"
+        if not (old_table.key or new_table.can_identify_rows(relation)):
+            yield f"the replica identity of {relation.name} is not FULL"
+    for name in column_names:
+        old_column, column = old_table.columns[name], new_table.columns.get(name)
+        if column is None or column.number != old_column.number:
+            yield f"column {name!r} was dropped or renamed" + (
+                ", and another column has its name" if column else ""
+            )
+        elif new.resolve_column_type(column) != old.resolve_column_type(old_column):
+            yield f"column {name!r} changed from {old_column.type_name} to {column.type_name}"
+        elif leaves := new_table.list_generating_leaves(name):
+            yield f"column {name!r} is generated in {leaves[0].name}"
+        elif old_enum := find_enum_type(old_column.type_oid, old.types):
+            new_enum = find_enum_type(column.type_oid, new.types)
+            for oid, xmin in old_enum.enum_xmins.items():
+                if new_enum is None or new_enum.enum_xmins.get(oid) != xmin:
+                    yield f"enum value {old_enum.enum_labels[oid]!r} of column {name!r} was renamed"
+    if set(new_table.key) != set(old_table.key):
+        yield f"its key changed from ({', '.join(old_table.key)}) to ({', '.join(new_table.key)})"
+    for relation in new_table.leaves:
+        if not relation.is_publishable:
+            yield f"the replica identity of {relation.name} has changed, so publishing would fail its updates"
+
+
+def _may_be_rewritten(old: CatalogRelation, new: CatalogRelation) -> bool:
+    """ALTER TABLE's rewrite replaces the TOAST table. VACUUM FULL, CLUSTER and TRUNCATE keep its OID."""
+    return old.file_node != new.file_node and not (old.toast_oid and old.toast_oid == new.toast_oid)
+
+
+def _may_be_retyped(old: CatalogColumn, new: CatalogColumn) -> bool:
+    """ALTER COLUMN TYPE updates the column's row, even for the same type, and recreates its default."""
+    return old.xmin != new.xmin and not (old.default_oid and old.default_oid == new.default_oid)

@@ -1,0 +1,1 @@
+"""Standbys, failovers and restores of the source."""

@@ -1,0 +1,50 @@
+"""Checks of the settings that name the primary's standbys.
+
+A WAL sender counts as a synchronous standby if `synchronous_standby_names` matches its `application_name` and
+its client's last status has a flush position. For capture's sender, the server would then confirm commits
+that no real standby has, and a commit for which capture waits would block all others. A stream can advance
+its slot only by such a position, so no way of streaming is safe under that setting.
+"""
+
+import re
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.sources.postgres.client.connection import Connection
+from crossfeed.sources.postgres.failover.commit_gate import STANDBY_TIMEOUT_SECONDS
+
+_SETTINGS_QUERY = "SELECT current_setting('synchronous_standby_names'), current_setting('application_name')"
+# Any role sees these columns. The WAL sender of a standby has no database.
+_UNSYNCHRONIZED_STANDBYS_QUERY = """
+SELECT DISTINCT coalesce('slot ' || slot_name, application_name) AS name
+FROM (SELECT * FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT temporary) AS slots
+FULL JOIN (SELECT pid, a.application_name FROM pg_stat_replication JOIN pg_stat_activity a USING (pid)
+           WHERE datid IS NULL) AS senders ON pid = active_pid
+WHERE (slot_name = ANY(string_to_array(
+    lower(translate(current_setting('synchronized_standby_slots', true), '" ', '')), ','))) IS NOT TRUE
+ORDER BY name
+"""
+_NAME_PATTERN = re.compile(r'"((?:[^"]|"")*)"|([^\s,()"]+)')
+
+
+def check_standby_names(connection: Connection) -> None:
+    """Raise `ConfigError` if `synchronous_standby_names` matches the source's connections."""
+    [(setting, application_name)] = connection.query(_SETTINGS_QUERY)
+    names = {(plain or quoted.replace('""', '"')).lower() for quoted, plain in _NAME_PATTERN.findall(setting)}
+    if names & {"*", application_name.lower()}:
+        raise ConfigError(
+            f"{connection.context.label}: synchronous_standby_names is {setting!r}, which would make capture "
+            f"(application_name {application_name!r}) a synchronous standby",
+            "List only the real standbys, by their application_name in pg_stat_replication. Run: ALTER "
+            "SYSTEM SET synchronous_standby_names = 'standby1, standby2'; SELECT pg_reload_conf();",
+        )
+
+
+def list_standby_warnings(connection: Connection) -> list[str]:
+    """Implement `Source.list_warnings`."""
+    if not (names := ", ".join(name for (name,) in connection.query(_UNSYNCHRONIZED_STANDBYS_QUERY))):
+        return []
+    return [
+        f"synchronized_standby_slots omits standbys ({names}), so a failover can remove served rows. "
+        "Give each a slot and list it there (PostgreSQL 17 or later). Otherwise capture waits only for a "
+        f"standby in the URL, for at most {STANDBY_TIMEOUT_SECONDS:g} seconds."
+    ]

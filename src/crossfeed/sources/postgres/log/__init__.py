@@ -1,0 +1,1 @@
+"""The replication slot, and the reading of its log."""

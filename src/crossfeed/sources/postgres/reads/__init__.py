@@ -1,0 +1,1 @@
+"""Queries of tables: backfill, lookups, checksums and estimates."""

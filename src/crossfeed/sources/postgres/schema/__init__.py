@@ -1,0 +1,1 @@
+"""The captured tables in the server's catalog, and in the publication."""

@@ -1,0 +1,1 @@
+"""PostgreSQL's types and binary formats, as Arrow values and as conditions."""

@@ -1,0 +1,45 @@
+"""The rows of a keyless table at exactly the position of its mirror.
+
+A write only adds or removes one copy of a row. So it corrects no count, and can make a wrong one look right.
+The table is read in one snapshot, which the source's own log carries forward to a checkpoint of capture.
+Subtracting capture's changes up to that checkpoint then gives the table at the mirror's position.
+"""
+
+from crossfeed.model.errors import TransientError
+from crossfeed.model.schema import TableSchema
+from crossfeed.sources.base import Source
+from crossfeed.sources.checksums import ReadRows
+from crossfeed.sources.comparison import RowComparison
+from crossfeed.sources.diff import collect_rows
+from crossfeed.storage.records import Cursor
+from crossfeed.verification.log_copy import IncompleteLogError, LogCopy
+
+
+def collect_keyless_rows(
+    source: Source,
+    table: TableSchema,
+    read_mirror_rows: ReadRows,
+    comparison: RowComparison,
+    cursor: Cursor,
+    log: LogCopy,
+    stall_timeout: float,
+) -> bool:
+    """Like `collect_rows`. Return False if the log truncates the table, which removes every wrong row."""
+    with source.open_snapshot_replay(table) as replay:
+        collect_rows(replay.create_checksums(), read_mirror_rows, comparison, thread_count=1)
+        has_reached = source.create_head_check(table, log.fetch_position())
+        checkpoint, end_sequence = log.wait_until(
+            cursor, lambda item: has_reached(item.position), stall_timeout
+        )
+        for changes in log.read_changes(cursor, table.name, end_sequence):
+            if changes.truncate:
+                return False
+            comparison.add_source_changes(changes.conform_to(table), sign=-1)
+        try:
+            for changes in replay.read_later_changes(checkpoint.position):
+                comparison.add_source_changes(changes, sign=1)
+        except TransientError as error:
+            raise IncompleteLogError(
+                f"cannot replay the changes to {table.label} during its read: {error.message}"
+            ) from None
+    return True
