@@ -1,7 +1,7 @@
 """Measures the capture process of one PostgreSQL table: its rate, its CPU time and its traffic.
 
 `live` runs a whole pipeline, idle and then at a fixed rate, and checks the view against the table.
-`saturated` runs capture alone, on a backfill and on a backlog, beside the source's ceiling for that backlog.
+`saturated` runs capture alone, on a backfill and on a backlog, beside the source's limit for that backlog.
 `lookups` times the connector's lookups, each at a new position, while the table changes.
 
     python benchmarks/capture.py --help
@@ -26,7 +26,7 @@ import psutil
 import psycopg
 import pyarrow as pa
 import typer
-from log_ceilings import copy_slot, time_postgres_log
+from log_limits import copy_slot, time_postgres_log
 from pipeline_shapes import ORDER_COLUMNS, POSTGRES_SETTINGS, WIDE_COLUMNS, run_pgbench
 
 from crossfeed.catalog.reconciliation import store_catalog
@@ -192,7 +192,7 @@ def measure_saturated(
                     "backlog", process, changes, lambda: (get_offset() - start) / (end - start) or -1
                 )
             seconds = time_postgres_log(setup.server.url, end_text)
-            _print_result("ceiling", per_second=round(changes / seconds))
+            _print_result("limit", per_second=round(changes / seconds))
 
         with setup.run_capture() as process:
             _time_progress("backfill", process, rows, get_loaded_share)

@@ -14,7 +14,7 @@ import psutil
 import psycopg
 import pymongo
 from lag_probe import TIMEOUT_SECONDS, LagProbe, repeat_in_thread
-from log_ceilings import copy_slot, time_mongo_log, time_postgres_log
+from log_limits import copy_slot, time_mongo_log, time_postgres_log
 
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.proxy import Proxy
@@ -141,13 +141,13 @@ class PhaseTimer:
             seconds = {
                 source: probe.summarize_lag(0, resumed_at, source=source).max_seconds for source in ends
             }
-        ceiling_seconds = {"erp": time_postgres_log(self._urls["erp"], end_lsn)}
+        limit_seconds = {"erp": time_postgres_log(self._urls["erp"], end_lsn)}
         if self._mongo:
-            ceiling_seconds["tms"] = time_mongo_log(self._urls["tms"], starts["tms"], ends["tms"])
-        for source, ceiling in ceiling_seconds.items():
+            limit_seconds["tms"] = time_mongo_log(self._urls["tms"], starts["tms"], ends["tms"])
+        for source, limit in limit_seconds.items():
             count = change_counts[source]
             self.print_result(
-                f"drain {source}", per_second=round(count / seconds[source]), ceiling=round(count / ceiling)
+                f"drain {source}", per_second=round(count / seconds[source]), limit=round(count / limit)
             )
 
     @contextmanager

@@ -100,7 +100,7 @@ class Build:
 
     def list_loaded_mirrors(self):
         scheduler = Scheduler(self.definition, self.captures, SegmentCache(self.store))
-        steps = scheduler.create_schedule(self.record, 1 << 30, is_netted=False).steps
+        steps = scheduler.create_schedule(self.record, 1 << 30, is_consolidated=False).steps
         return [name for step in steps for group in step.groups for (name, _), _ in group]
 
 
@@ -145,11 +145,11 @@ def test_versions_go_without_pages_that_cannot_be_read(build):
     assert plan_page_tokens() == {}, "the version with the page has had no result"
 
 
-def test_netted_repair_refetches_in_the_step_that_clears(build):
+def test_consolidated_repair_refetches_in_the_step_that_clears(build):
     build.publish(mirror_sizes={"erp_orders": MirrorSize(10**6, 10**8)})
     base = replace(build.record, repair_causes={ERP.key: "gap"})
     assert len(build.controller.plan_steps(base, build.record, 1)) > 2
-    [step] = build.controller.plan_steps(base, build.record, 1, is_netted=True)
+    [step] = build.controller.plan_steps(base, build.record, 1, is_consolidated=True)
     access = step.accesses["erp_orders"]
     assert (access.cleared_shards, access.refetched) == ((0,), Slice(0, 1))
 
@@ -212,10 +212,10 @@ def test_postponed_lookups_resume_when_another_capture_takes_over(build):
 def test_mirror_is_widened_only_if_its_log_is_within_the_history(build):
     build.publish()
     build.report_history(ERP, (1, 150))
-    assert not build.controller.list_outrun_mirrors(build.record), "a repair would also wait for the log"
+    assert not build.controller.list_expired_mirrors(build.record), "a repair would also wait for the log"
     build.captures[ERP] = replace(build.captures[ERP], checkpoint=Checkpoint(Position(1, 200)))
     build.report_history(ERP, (1, 150))
-    mirrors = build.controller.list_outrun_mirrors(build.record)
+    mirrors = build.controller.list_expired_mirrors(build.record)
     assert build.controller.widen_for_repair(build.record, mirrors).partial_mirrors.keys() == {"crm_tiers"}
 
 
@@ -235,11 +235,13 @@ def test_mirror_whose_lookups_lack_their_history_is_widened(build, log_offset):
     build.publish()
     build.captures[ERP] = replace(build.captures[ERP], checkpoint=Checkpoint(Position(1, log_offset)))
     build.report_history(ERP, (1, 200))
-    assert [mirror.name for mirror in build.controller.list_outrun_mirrors(build.record)] == ["erp_orders"]
+    assert [mirror.name for mirror in build.controller.list_expired_mirrors(build.record)] == ["erp_orders"]
 
 
-@pytest.mark.parametrize(("error_type", "is_outrun"), [(TransientError, True), (TableAlteredError, False)])
-def test_history_that_ddl_has_advanced_is_not_outrun(build, error_type, is_outrun):
+@pytest.mark.parametrize(
+    ("error_type", "is_history_expired"), [(TransientError, True), (TableAlteredError, False)]
+)
+def test_history_that_ddl_has_advanced_has_not_expired(build, error_type, is_history_expired):
     async def refuse_lookup(connection, message, payload):
         raise error_type("the cause")
 
@@ -258,8 +260,8 @@ def test_history_that_ddl_has_advanced_is_not_outrun(build, error_type, is_outru
         asyncio.run(relay_lookup())
     build.captures[ERP] = replace(build.captures[ERP], checkpoint=Checkpoint(Position(1, 200)))
     build.report_history(ERP, (1, 150))
-    assert bool(build.controller.list_outrun_mirrors(build.record, attempted_at)) == is_outrun
-    assert build.controller.list_outrun_mirrors(build.record, time.monotonic())
+    assert bool(build.controller.list_expired_mirrors(build.record, attempted_at)) == is_history_expired
+    assert build.controller.list_expired_mirrors(build.record, time.monotonic())
 
 
 @pytest.mark.parametrize(

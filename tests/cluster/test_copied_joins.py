@@ -8,7 +8,7 @@ from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.stored_view import StoredView
 from crossfeed.sources.base import list_pair_keys
-from crossfeed.storage.records import CaptureRecord, Cursor, Seed, ViewDefinition, ViewRecord
+from crossfeed.storage.records import CaptureRecord, Cursor, InitialCopy, ViewDefinition, ViewRecord
 from crossfeed.storage.segments import Stream
 from tests.planner.catalog import plan_sql
 
@@ -24,9 +24,9 @@ def test_copy_of_a_position_with_a_table_error_is_exact_only_after_the_correctio
     )
     capture = register_table_events(capture, Checkpoint(Position(1, 3)), {}, {})
     cursors = (Cursor(shard_id, 0, Position(1, 2), "", 1.0),)
-    seeds = {mirror.name: Seed("seed", (), cursors) for mirror in plan.mirrors}
+    initial_copies = {mirror.name: InitialCopy("seed", (), cursors) for mirror in plan.mirrors}
     view = StoredView.from_flat_relation("view", 3, plan.columns)
-    copied = ViewRecord("view", 3, 1, view, cursors=cursors, seeds=seeds)
+    copied = ViewRecord("view", 3, 1, view, cursors=cursors, initial_copies=initial_copies)
     scheduler = Scheduler(definition, {shard_id: capture}, SegmentCache(store=None))
 
     assert not scheduler.is_exact(copied)

@@ -61,7 +61,7 @@ def test_rows_of_the_old_shard_are_copied_when_a_shard_is_appended(tmp_path, cre
         assert pipeline.reload()
         execute_sql(urls[0], "INSERT INTO orders VALUES (3, 30)")
         wait_for_row_count(5)
-        assert pipeline.read_views().catalog.definitions[-1].donors
+        assert pipeline.read_views().catalog.definitions[-1].origin_builds
 
 
 def test_catalogs_of_a_process_share_the_query_budget():

@@ -29,7 +29,7 @@ def test_time_from_a_clock_that_was_ahead_does_not_hide_later_lag(cursor_offset_
     )
 
     scheduler = Scheduler(definition, dict.fromkeys(shard_ids, capture), SegmentCache(store=None))
-    schedule = scheduler.create_schedule(record, STEP_SIZE_PER_RANGE, is_netted=False)
+    schedule = scheduler.create_schedule(record, STEP_SIZE_PER_RANGE, is_consolidated=False)
 
     expected_time = cursor_time if is_kept else reported_time
     assert {cursor.complete_at for cursor in schedule.record.cursors} == {expected_time}
@@ -46,7 +46,7 @@ def test_segment_from_a_clock_that_was_ahead_does_not_hide_a_backlog(tmp_path):
     record = ViewRecord("view", 1, 1, stored_view, cursors=(Cursor(shard_id, 0, Position(1, 1), "", 0.0),))
 
     scheduler = Scheduler(definition, {shard_id: capture}, SegmentCache(store))
-    [cursor] = scheduler.create_schedule(record, step_size=0, is_netted=False).record.cursors
+    [cursor] = scheduler.create_schedule(record, step_size=0, is_consolidated=False).record.cursors
 
     assert cursor.complete_at < time.time()
 

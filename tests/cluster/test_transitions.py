@@ -63,10 +63,10 @@ def test_transient_error_is_shown_only_once_it_has_lasted():
     assert state.record_success(RECORD).record_delay("fourth", 10.0).error is None
 
 
-def test_data_error_escalates_from_netting_to_repairs_with_growing_delays():
+def test_data_error_escalates_from_consolidation_to_repairs_with_growing_delays():
     assert not BuildState().is_repair_due(0.0)
     state, delay = BuildState().record_data_error("cause", 2.0)
-    assert (state.is_netting, state.error, delay) == (True, None, 0.0)
+    assert (state.is_consolidating, state.error, delay) == (True, None, 0.0)
     state, delay = state.record_data_error("cause", 2.0)
     assert (state.error, delay) == ("cause", 6.0)
     repair_times = []

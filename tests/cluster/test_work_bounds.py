@@ -87,5 +87,5 @@ def test_change_does_not_wait_for_all_steps_of_another_sources_transaction(tmp_p
         RECORD, version=1, cursors=tuple(Cursor(key, 0, Position(1, 1), "", 1.0) for key in logs)
     )
     scheduler = Scheduler(DEFINITION, captures, SegmentCache(store))
-    schedule = scheduler.create_schedule(record, STEP_SIZE, is_netted=False)
+    schedule = scheduler.create_schedule(record, STEP_SIZE, is_consolidated=False)
     assert (schedule.record.cursors[1].position.offset, len(schedule.steps)) == (2, 1)

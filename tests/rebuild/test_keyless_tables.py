@@ -88,8 +88,8 @@ def test_later_views_copy_one_mirror_or_read_a_snapshot(shop):
             **VIEWS, copied="SELECT amount FROM shop.events", scanned="SELECT kind, note FROM shop.events"
         )
         wait_for_present(shop)
-    donors = {item.name: item.donors for item in shop.pipeline.read_views().catalog.definitions}
-    assert donors["copied"] and not donors["scanned"]
+    origin_builds = {item.name: item.origin_builds for item in shop.pipeline.read_views().catalog.definitions}
+    assert origin_builds["copied"] and not origin_builds["scanned"]
 
 
 def test_capture_crashes_during_a_snapshot(shop):

@@ -20,7 +20,7 @@ def east(tmp_path):
         yield server
 
 
-def test_added_view_is_not_published_at_the_position_of_a_stale_donor(tmp_path, east):
+def test_added_view_is_not_published_at_the_position_of_a_stale_origin_build(tmp_path, east):
     with PostgresServer(tmp_path / "west") as west:
         execute_sql(west.url, TABLE_SQL)
         sources = {"east": east.url, "west": west.url}
@@ -52,4 +52,4 @@ def test_dropped_view_is_loaded_from_its_source_in_a_later_generation(tmp_path, 
             pipeline.wait_for_status("ids", "fresh")
             pipeline.wait_for_status("copy", "fresh")
             assert pipeline.read_generations("ids", "east") == [expected_generation]
-        assert not any(item.donors for item in pipeline.read_views().catalog.definitions)
+        assert not any(item.origin_builds for item in pipeline.read_views().catalog.definitions)

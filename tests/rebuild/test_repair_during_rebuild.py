@@ -9,7 +9,7 @@ from crossfeed.config.loader import load_config
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.storage.records import CATALOG_KEY, Catalog, Donor, read_catalog
+from crossfeed.storage.records import CATALOG_KEY, Catalog, OriginBuild, read_catalog
 from crossfeed.testbed.servers import PostgresServer
 from crossfeed.verification.repair import repair_view
 from tests.pipeline.damage import StoredRows, run_verify
@@ -34,7 +34,9 @@ def test_builds_that_have_copied_a_damaged_mirror_start_again(tmp_path):
             shop.set_views(
                 freight="SELECT amount, id FROM shop.orders", other="SELECT amount FROM shop.orders"
             )
-            pipeline.wait_for(lambda: sum(bool(r.seeds) for r in pipeline.read_views().records.values()) == 2)
+            pipeline.wait_for(
+                lambda: sum(bool(r.initial_copies) for r in pipeline.read_views().records.values()) == 2
+            )
         with pytest.raises(TransientError, match="no coordinator is running"):
             repair_view(open_storage(load_config(pipeline.config_path)).metadata, definition, 0)
         with pipeline:
@@ -85,7 +87,7 @@ def test_repair_compares_a_view_again_if_it_was_rebuilt_from_a_wrong_mirror_mean
             shop.pipeline.kill()
             catalog = read_catalog(metadata)
             first, freight = catalog.definitions
-            copy = replace(first, build=3, donors={"shop_orders": (Donor(2, ("amount",)),)})
+            copy = replace(first, build=3, origin_builds={"shop_orders": (OriginBuild(2, ("amount",)),)})
             catalog = replace(
                 catalog, definitions=(replace(first, is_outdated=True), freight, copy), next_build=4
             )

@@ -122,7 +122,7 @@ def test_key_that_does_not_fit_stops_only_the_views_that_need_its_row(shop, tabl
     shop.set_views(**shop.views, codes=f"SELECT code FROM shop.{table}")
     shop.pipeline.wait_for_status(table, "backfilling", "with id = 'NaN'")
     shop.wait_until_exact("codes")
-    # This mirror is joined from a donor and a scan, by its key.
+    # This mirror is joined from an origin build and a scan, by its key.
     shop.set_views(**shop.views, amounts=f"SELECT code, amount FROM shop.{table}")
     shop.wait_until_exact("amounts")
     shop.execute(f"UPDATE {table} SET id = 7 WHERE id = 'NaN'")
@@ -209,7 +209,7 @@ def test_views_at_different_positions_are_repaired(shop, table):
     shop.wait_until_exact()
 
 
-def test_view_that_has_stopped_is_the_donor_of_its_correction(shop, table):
+def test_view_that_has_stopped_is_the_origin_build_of_its_correction(shop, table):
     add_sales_view(shop, table, "CAST(s.code AS INTEGER) AS code")
     shop.wait_until_exact()
     shop.execute(f"UPDATE {table} SET code = 'bad' WHERE id = 9; DELETE FROM {table} WHERE id < 5")

@@ -264,7 +264,7 @@ def set_catalog(storage, *names):
 
 
 @pytest.mark.parametrize("is_running", [True, False])
-def test_view_renamed_by_case_replaces_its_donor(gateway, storage, is_running):
+def test_view_renamed_by_case_replaces_its_origin_build(gateway, storage, is_running):
     set_catalog(storage, "Items")
     Writer(storage, "Items", 1).commit_values("[1]")
 

@@ -2,7 +2,7 @@ import pytest
 
 from crossfeed.model.errors import CacheCorruptionError
 from crossfeed.serving.store.buffers import BufferPool
-from crossfeed.serving.store.checkpoints import Checkpoint
+from crossfeed.serving.store.checkpoints import StoreCheckpoint
 from crossfeed.serving.store.stored_table import StoredTable
 from crossfeed.storage.records import ViewRecord
 from tests.store.reference import ComparedTable
@@ -22,12 +22,12 @@ def table(context, pool, tmp_path):
         (140_000, 141_000, "nullif(i, 140005)"),
     ]:
         table.change_rows("orders", f"hash(id1, {start}) % 9 = 0", select_orders(start, end, note=note))
-        Checkpoint(tmp_path / "checkpoint").save_version(RECORD, table.version)
+        StoreCheckpoint(tmp_path / "checkpoint").save_version(RECORD, table.version)
     return table
 
 
 def restart_table(table, directory):
-    checkpoint = Checkpoint(directory / "checkpoint")
+    checkpoint = StoreCheckpoint(directory / "checkpoint")
     table.table, table.version = StoredTable(BufferPool(directory / "restarted", 2**30), VIEW), None
     checkpoint.restore_rows(checkpoint.read_version(), table.table)
     table.change_rows("tiers", insert_query=TIERS_QUERY)
@@ -43,7 +43,7 @@ def test_restored_table_has_its_rows_and_takes_further_changes(table, tmp_path):
 
 def test_files_of_replaced_segments_are_removed(table, tmp_path):
     table.change_rows("orders", "true", select_orders(0, 10))
-    Checkpoint(tmp_path / "checkpoint").save_version(RECORD, table.version)
+    StoreCheckpoint(tmp_path / "checkpoint").save_version(RECORD, table.version)
     assert sum(path.stat().st_size for path in (tmp_path / "checkpoint").iterdir()) < 100_000
 
 
@@ -53,7 +53,7 @@ def test_torn_checkpoint_is_never_used(table, tmp_path, is_description):
         if path.name.startswith("checkpoint") == is_description:
             path.write_bytes(path.read_bytes()[:-100] + bytes(100) if not is_description else b"\0" * 100)
     if is_description:
-        assert Checkpoint(tmp_path / "checkpoint").read_version() is None
+        assert StoreCheckpoint(tmp_path / "checkpoint").read_version() is None
     else:
         with pytest.raises(CacheCorruptionError):
             restart_table(table, tmp_path)

@@ -13,7 +13,7 @@ from crossfeed.model.plan import InputColumn
 from crossfeed.model.stored_view import Dimension, StoredView
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.store import fact_table, stored_table, table_replica
-from crossfeed.serving.store.checkpoints import Checkpoint
+from crossfeed.serving.store.checkpoints import StoreCheckpoint
 from crossfeed.storage.layers import LayerWriter, PieceKind
 from crossfeed.storage.manifest import Manifest, ManifestRef
 from crossfeed.storage.object_store import LocalObjectStore
@@ -30,7 +30,7 @@ class History:
     def __init__(self, directory):
         self.store = LocalObjectStore(directory / "objects")
         self.manifest = Manifest(ManifestRef(), (), ())
-        self._checkpoint = Checkpoint(directory / "checkpoint")
+        self._checkpoint = StoreCheckpoint(directory / "checkpoint")
         self._rows = {"fact": {}, "labels": {}}
         self._random = random.Random(1)
 

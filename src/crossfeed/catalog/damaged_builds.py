@@ -1,6 +1,6 @@
 """The replacement of a build whose stored rows are wrong or lost.
 
-The build is frozen, and a copy of its definition succeeds it. The successor's mirrors are seeded from the
+The build is frozen, and a copy of its definition succeeds it. The successor's mirrors are copied from the
 frozen ones, which no log continues. So repair compares every one with its source before the successor is
 published, and all other relations are computed anew. No stored row is trusted, and only those that differ
 are fetched. A build that has never been published just starts again, under a new number.
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord, read_record
-from crossfeed.storage.records import Catalog, Donor, ViewDefinition, ViewRecord, ViewSnapshot
+from crossfeed.storage.records import Catalog, OriginBuild, ViewDefinition, ViewRecord, ViewSnapshot
 
 DAMAGED_BUILDS_KEY = "damaged-builds"
 _FREEZE_CAUSE = "a stored object is lost, or `crossfeed verify --repair` has requested a rebuild"
@@ -37,7 +37,11 @@ def list_dependent_builds(views: ViewSnapshot, definition: ViewDefinition) -> se
         item.build
         for item in later
         if not views.is_published(item.build)
-        and any(donor.build in builds for donors in item.donors.values() for donor in donors)
+        and any(
+            origin.build in builds
+            for origin_builds in item.origin_builds.values()
+            for origin in origin_builds
+        )
     }
 
 
@@ -59,12 +63,12 @@ def replace_damaged_builds(views: ViewSnapshot, damaged_builds: set[int]) -> Cat
             continue
         if not views.is_published(item.build):
             # Another view's mirror may have the same wrong rows, and only a frozen one is compared.
-            donors = {
+            origin_builds = {
                 name: chosen
-                for name, chosen in item.donors.items()
-                if item.name not in repaired_names or any(donor.build in damaged_builds for donor in chosen)
+                for name, chosen in item.origin_builds.items()
+                if item.name not in repaired_names or any(origin.build in damaged_builds for origin in chosen)
             }
-            definitions.append(replace(item, build=next_build, donors=donors))
+            definitions.append(replace(item, build=next_build, origin_builds=origin_builds))
             restarted_builds.add(item.build)
             next_build += 1
             continue
@@ -79,7 +83,7 @@ def replace_damaged_builds(views: ViewSnapshot, damaged_builds: set[int]) -> Cat
 
 def _define_successor(definition: ViewDefinition, record: ViewRecord, build: int) -> ViewDefinition:
     """Each mirror starts on the path that it has now. One on the `lookup` path fetches its rows again."""
-    mirrors, estimates, donors = [], {}, {}
+    mirrors, estimates, origin_builds = [], {}, {}
     for mirror in definition.plan.mirrors:
         path, estimate, table = record.get_access_path(mirror), definition.get_estimate(mirror), mirror.table
         reason = record.path_reasons.get(mirror.name, estimate.reason)
@@ -89,6 +93,6 @@ def _define_successor(definition: ViewDefinition, record: ViewRecord, build: int
         )
         if path != "lookup":
             names = tuple(column.name for column in table.columns if column.name not in table.key_names)
-            donors[mirror.name] = (Donor(definition.build, names),)
+            origin_builds[mirror.name] = (OriginBuild(definition.build, names),)
     plan = replace(definition.plan, mirrors=tuple(mirrors))
-    return replace(definition, build=build, plan=plan, estimates=estimates, donors=donors)
+    return replace(definition, build=build, plan=plan, estimates=estimates, origin_builds=origin_builds)

@@ -41,7 +41,7 @@ from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
     CATALOG_KEY,
     Catalog,
-    Donor,
+    OriginBuild,
     ShardId,
     ViewDefinition,
     ViewSnapshot,
@@ -201,9 +201,9 @@ def _describe_alteration(planned: TableSchema, actual: TableSchema) -> str | Non
     )
 
 
-def _choose_donors(
+def _choose_origin_builds(
     config: Config, mirror: Mirror, candidates: Iterable[ViewDefinition], stored: ViewSnapshot
-) -> tuple[Donor, ...]:
+) -> tuple[OriginBuild, ...]:
     """Cover the columns of `mirror` greedily with full mirrors.
 
     Those that are still captured come first, and of equal offers the first in `candidates`.
@@ -232,15 +232,15 @@ def _choose_donors(
             if names.issuperset(mirror.table.primary_key or missing):
                 offers.append((other.name not in candidate.invalid_mirrors, names, candidate.build))
     if not missing:
-        return (Donor(max(offers, key=lambda offer: offer[0])[2], ()),) if offers else ()
-    donors = []
+        return (OriginBuild(max(offers, key=lambda offer: offer[0])[2], ()),) if offers else ()
+    origin_builds = []
     while offers := [
         (is_valid, names & missing, build) for is_valid, names, build in offers if names & missing
     ]:
         _, names, build = max(offers, key=lambda offer: (offer[0], len(offer[1])))
-        donors.append(Donor(build, tuple(sorted(names))))
+        origin_builds.append(OriginBuild(build, tuple(sorted(names))))
         missing -= names
-    return tuple(donors)
+    return tuple(origin_builds)
 
 
 def list_read_columns(plan: Plan) -> set[tuple[str, str]]:
@@ -380,7 +380,7 @@ class _Reconciliation:
 
     def _add_build(self, definition: ViewDefinition) -> None:
         self._sources.check_prerequisites([definition])
-        definition = add_donors(self._config, definition, self._definitions, self._stored)
+        definition = add_origin_builds(self._config, definition, self._definitions, self._stored)
         self._added[definition.name] = estimate_build(self._config, definition, self._sources)
 
     def _replan_build(self, definition: ViewDefinition) -> ViewDefinition:
@@ -442,7 +442,7 @@ def plan_build(config: Config, name: str, build: int, sources: SourceCatalog) ->
     )
 
 
-def add_donors(
+def add_origin_builds(
     config: Config, definition: ViewDefinition, existing: Iterable[ViewDefinition], stored: ViewSnapshot
 ) -> ViewDefinition:
     if definition.name in stored.catalog.reloaded_views:
@@ -452,16 +452,16 @@ def add_donors(
     candidates = sorted(served.values(), key=lambda item: (item.name != definition.name, -item.build))
     if definition.name in served and is_frozen_as_damaged(served[definition.name]):
         del candidates[1:]
-    donors = {
+    origin_builds = {
         mirror.name: chosen
         for mirror in definition.plan.mirrors
-        if (chosen := _choose_donors(config, mirror, candidates, stored))
+        if (chosen := _choose_origin_builds(config, mirror, candidates, stored))
     }
-    return replace(definition, donors=donors)
+    return replace(definition, origin_builds=origin_builds)
 
 
 def estimate_build(config: Config, definition: ViewDefinition, sources: SourceCatalog) -> ViewDefinition:
-    """A table that the donors of `definition` supply is sampled only if that can change a path."""
+    """A table that the origin builds of `definition` supply is sampled only if that can change a path."""
     reads_source = any(map(definition.get_scanned_table, definition.plan.mirrors))
 
     def needs_profile(mirror: Mirror) -> bool:
@@ -494,20 +494,22 @@ def choose_origins(
     existing: Collection[ViewDefinition],
     stored: ViewSnapshot,
 ) -> list[ViewDefinition]:
-    """Give each mirror of the estimated builds in `added` its first access path and its donors."""
+    """Give each mirror of the estimated builds in `added` its first access path and its origin builds."""
 
     def choose_for_build(definition: ViewDefinition, scanned_tables: set[str]) -> ViewDefinition:
-        definition = add_donors(config, definition, existing, stored)
+        definition = add_origin_builds(config, definition, existing, stored)
         copied_tables = {
             m.table.label for m in definition.plan.mirrors if not definition.get_scanned_table(m)
         }
         plan, estimates = choose_first_paths(
             definition.plan, definition.estimates, config.sources, scanned_tables | copied_tables
         )
-        donors = {
-            name: chosen for name, chosen in definition.donors.items() if estimates[name].path != "lookup"
+        origin_builds = {
+            name: chosen
+            for name, chosen in definition.origin_builds.items()
+            if estimates[name].path != "lookup"
         }
-        return replace(definition, plan=plan, estimates=estimates, donors=donors)
+        return replace(definition, plan=plan, estimates=estimates, origin_builds=origin_builds)
 
     # Builds that start together share their scans.
     scanned_tables = {
@@ -547,14 +549,14 @@ def prune_catalog(views: ViewSnapshot) -> Catalog:
     definitions = views.catalog.definitions
     served = {item.name: item.build for item in definitions if views.is_published(item.build)}
     live = [item for item in definitions if not item.is_removed and item.build >= served.get(item.name, 0)]
-    donors = {
-        donor.build
+    origin_builds = {
+        origin.build
         for item in live
         for name in views.list_uncopied_mirrors(item)
-        for donor in item.donors[name]
+        for origin in item.origin_builds[name]
     }
     # A gateway serves the newest build of a name, so that one must outlast the older ones.
-    kept = donors | {served[item.name] for item in definitions if item.build in donors}
+    kept = origin_builds | {served[item.name] for item in definitions if item.build in origin_builds}
     kept |= {item.build for item in live}
     return replace(views.catalog, definitions=tuple(item for item in definitions if item.build in kept))
 

@@ -4,7 +4,7 @@ import textwrap
 from contextlib import suppress
 
 from crossfeed.catalog.reconciliation import (
-    add_donors,
+    add_origin_builds,
     choose_origins,
     compute_sql_digest,
     estimate_build,
@@ -64,7 +64,7 @@ def format_view_plans(config: Config, view_name: str | None) -> str:
     sources = SourceCatalog(config, storage.pipeline_id if storage else create_pipeline_id())
     definitions = {name: resolve_definition(config, name, catalog, sources) for name in names}
     added = [
-        estimate_build(config, add_donors(config, item, catalog.definitions, stored), sources)
+        estimate_build(config, add_origin_builds(config, item, catalog.definitions, stored), sources)
         for item in definitions.values()
         if item not in catalog.definitions
     ]
@@ -72,7 +72,9 @@ def format_view_plans(config: Config, view_name: str | None) -> str:
         with suppress(CrossfeedError):
             if (item := resolve_definition(config, name, catalog, sources)) not in catalog.definitions:
                 added.append(
-                    estimate_build(config, add_donors(config, item, catalog.definitions, stored), sources)
+                    estimate_build(
+                        config, add_origin_builds(config, item, catalog.definitions, stored), sources
+                    )
                 )
     definitions |= {item.name: item for item in choose_origins(config, added, catalog.definitions, stored)}
     reports = {view.build: view.access for view in status.views} if status else {}

@@ -73,7 +73,7 @@ _COLLECTION_COUNT = 8
 _LOG_FILE_PATTERN = re.compile(rf"{LOG_DIRECTORY}/(\d{{20}})\.")
 
 
-class _Checkpoint(msgspec.Struct, frozen=True, array_like=True):
+class _LogCheckpoint(msgspec.Struct, frozen=True, array_like=True):
     """`created_at` is an `ExportRecord.retention_time` by which readers could see the version `number`."""
 
     number: int
@@ -86,7 +86,7 @@ class _State(msgspec.Struct, frozen=True):
 
     version: TableVersion
     commit: bytes
-    checkpoints: tuple[_Checkpoint, ...]
+    checkpoints: tuple[_LogCheckpoint, ...]
     log_checksums: dict[str, int] = {}
 
 
@@ -112,10 +112,10 @@ class TableLog:
         self._retention_seconds = retention_seconds
         self._clock = clock
         self._get_retention_time = get_retention_time
-        self._checkpoints: list[_Checkpoint] = []
+        self._checkpoints: list[_LogCheckpoint] = []
         self._collected_number = 0
         self._unchecked_names: set[str] = set()
-        self._last_published: _Checkpoint | None = None  # It need not have a checkpoint file.
+        self._last_published: _LogCheckpoint | None = None  # It need not have a checkpoint file.
         self._head_commit = b""
         self._is_head_published = True
         self._log_checksums: dict[str, int] = {}  # By name, from the last checkpoint on. Empty if unknown.
@@ -134,7 +134,7 @@ class TableLog:
             ]
             self._head_commit, self._is_head_published = state.commit, False
             if location.read_optional(get_checkpoint_name(head.table_version)):
-                self._checkpoints.append(_Checkpoint(head.table_version, now, head.state_name))
+                self._checkpoints.append(_LogCheckpoint(head.table_version, now, head.state_name))
                 self._log_checksums = _compute_checksums(self._encode_checkpoint_files())
             else:
                 self._log_checksums = state.log_checksums
@@ -204,7 +204,9 @@ class TableLog:
             self._location.publish(name, self._head_commit, self.create_file_id())
         if not self._is_head_published:
             self._is_head_published = True
-            self._last_published = _Checkpoint(self.head.number, self._get_retention_time(), head.state_name)
+            self._last_published = _LogCheckpoint(
+                self.head.number, self._get_retention_time(), head.state_name
+            )
             if self._log_checksums:
                 self._log_checksums[name] = zlib.crc32(self._head_commit)
 
@@ -227,7 +229,7 @@ class TableLog:
             min_interval = self._retention_seconds / _COLLECTION_COUNT
             if len(kept) > 1 and 0 <= kept[-1].created_at - kept[-2].created_at < min_interval:
                 kept.pop()
-            kept.append(_Checkpoint(head.table_version, self._get_retention_time(), head.state_name))
+            kept.append(_LogCheckpoint(head.table_version, self._get_retention_time(), head.state_name))
 
     def collect_garbage(self) -> None:
         """Delete the versions before the newest checkpoint that is older than `retention_seconds`."""
@@ -284,7 +286,7 @@ class TableLog:
     def _check_existence(self, names: Sequence[str]) -> None:
         map_concurrently(lambda name: self.store.get(name, 0, 1), names)
 
-    def _delete_replaced_files(self, oldest: _Checkpoint, names: Sequence[str]) -> None:
+    def _delete_replaced_files(self, oldest: _LogCheckpoint, names: Sequence[str]) -> None:
         """Delete those of `names`, outside the log, that only the versions before `oldest` need."""
         # Without its state object, an earlier collection has already gone past this version.
         if oldest.state_name in names:
@@ -297,7 +299,7 @@ class TableLog:
     def _next_number(self) -> int:
         return self.head.number + 1 if self.head else 0
 
-    def _has_expired(self, checkpoint: _Checkpoint) -> bool:
+    def _has_expired(self, checkpoint: _LogCheckpoint) -> bool:
         return self._get_retention_time() - checkpoint.created_at >= self._retention_seconds
 
     def _claim_location(self) -> None:

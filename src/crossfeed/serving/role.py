@@ -21,7 +21,7 @@ from crossfeed.serving.store.build_reports import build_served_report
 from crossfeed.serving.store.checkpoints import remove_other_directories
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.follower import Follower
-from crossfeed.serving.store.version_bounds import CeilingWriter
+from crossfeed.serving.store.version_bounds import UpperBoundWriter
 from crossfeed.serving.store.view_state import SnapshotScope
 from crossfeed.serving.warmup import compile_serving_kernels
 from crossfeed.serving.wire.server import check_listen_address, serve_clients
@@ -77,7 +77,7 @@ async def run_gateway(node: Node, watcher: ConfigWatcher, is_sharded: bool) -> N
 
     async def confirm_version(scope: SnapshotScope) -> SnapshotConfirmation | None:
         withhold_outdated_views = await follower.wait_for_committed_versions(metadata, scope)
-        return lambda views: ceilings.cover_snapshot(withhold_outdated_views(views))
+        return lambda views: upper_bounds.cover_snapshot(withhold_outdated_views(views))
 
     def build_report() -> GatewayReport:
         return GatewayReport(
@@ -86,7 +86,7 @@ async def run_gateway(node: Node, watcher: ConfigWatcher, is_sharded: bool) -> N
             unreadable_object_names=follower.list_unreadable_objects(),
         )
 
-    ceilings = CeilingWriter(metadata)
+    upper_bounds = UpperBoundWriter(metadata)
     follower = Follower(database, node.storage.objects, is_exclusive, guard=guard)
     await retry_transient_errors(lambda: follower.read_committed_records(metadata))
     await asyncio.gather(

@@ -103,7 +103,7 @@ class PipelineRecord(msgspec.Struct, frozen=True):
         return self.format_version < FORMAT_VERSION or self.migration_step_index is not None
 
 
-class Donor(msgspec.Struct, frozen=True):
+class OriginBuild(msgspec.Struct, frozen=True):
     """A published build whose mirror of a table supplies a new build with the keys and with `columns`."""
 
     build: int
@@ -118,13 +118,13 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         sql_digest: Covers the view's SQL and that of the views it reads.
         table_digests: For each mirror in the plan's order, a digest of each column's configuration.
         table_references: By mirror name, the identifiers by which the SQL names the table in its source.
-        donors: By mirror name. A mirror with no donors is scanned from its source.
+        origin_builds: By mirror name. A mirror with no origin builds is scanned from its source.
         invalid_mirrors: The mirrors whose table has another schema or configuration now. They are not
             captured any more, and the build is *frozen*: it can be read but not updated.
         is_outdated: The plan must be replaced, as after an enum gains a value. The build runs until then.
         planner_version: The `PLANNER_VERSION` of the release that made `plan`.
         planning_error: Why a frozen build has no successor.
-        is_removed: The configuration does not need the build. It stays only as a donor.
+        is_removed: The configuration does not need the build. It stays only as an origin build.
         estimates: By mirror name.
         planned_columns: By table label, the names of all columns that the table had when it was planned.
         position_scopes: None until the build is in a reconciled catalog.
@@ -136,7 +136,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
     table_digests: tuple[dict[str, str], ...]
     plan: Plan
     table_references: dict[str, tuple[str, ...]] = {}
-    donors: dict[str, tuple[Donor, ...]] = {}
+    origin_builds: dict[str, tuple[OriginBuild, ...]] = msgspec.field(default={}, name="donors")
     invalid_mirrors: frozenset[str] = frozenset()
     freeze_cause: str = ""
     planning_error: str = ""
@@ -174,23 +174,23 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         return self.estimates.get(mirror.name, AccessEstimate())
 
     def get_scanned_table(self, mirror: Mirror) -> TableSchema | None:
-        """Return the key and the columns that no donor supplies, or None if the source is not scanned."""
-        if mirror.name not in self.donors:
+        """Return the key and the columns that no origin build supplies, or None if there is no scan."""
+        if mirror.name not in self.origin_builds:
             return None if self.get_estimate(mirror).path == "lookup" else mirror.table
-        donated = {name for donor in self.donors[mirror.name] for name in donor.columns}
-        missing = set(mirror.table.value_names).difference(donated, mirror.table.key_names)
+        copied = {name for origin in self.origin_builds[mirror.name] for name in origin.columns}
+        missing = set(mirror.table.value_names).difference(copied, mirror.table.key_names)
         return mirror.table.select_columns(missing) if missing else None
 
     def has_single_origin(self, mirror: Mirror) -> bool:
-        """Return whether one donor supplies all of `mirror`, which then needs no backfill."""
-        return len(self.donors.get(mirror.name, ())) == 1 and self.get_scanned_table(mirror) is None
+        """Return whether one origin build supplies all of `mirror`, which then needs no backfill."""
+        return len(self.origin_builds.get(mirror.name, ())) == 1 and self.get_scanned_table(mirror) is None
 
 
 class Catalog(msgspec.Struct, frozen=True):
     """The builds of all views, oldest first, and the `applied` definitions from which they were planned.
 
     `applied` is None in a new pipeline, and in one of format 1 until a coordinator has supplied it.
-    `reloaded_views` were dropped to be loaded from their sources, so their next builds get no donors.
+    `reloaded_views` were dropped to be loaded from their sources, so their next builds get no origin builds.
     `position_scopes` are, by view name, those of its last build. They outlast the view.
     """
 
@@ -219,8 +219,8 @@ class Cursor(msgspec.Struct, frozen=True):
     unknown_lag_cause: str = ""
 
 
-class Seed(msgspec.Struct, frozen=True):
-    """The first rows of a mirror, copied from its donors into segments whose parts are named by shard.
+class InitialCopy(msgspec.Struct, frozen=True):
+    """The first rows of a mirror, copied from its origin builds into segments whose parts are named by shard.
 
     Attributes:
         segment_counts: How many segments were written for each partition range.
@@ -272,9 +272,10 @@ class ViewRecord(msgspec.Struct, frozen=True):
     Attributes:
         epoch: The coordinator that owns the record.
         version: None until the backfill is exact.
-        loaded_chunk_counts: By `"MIRROR/SHARD"`, or `"MIRROR"` for a seed, while chunks are being loaded.
+        loaded_chunk_counts: By `"MIRROR/SHARD"`, or `"MIRROR"` for an initial copy, while chunks are being
+            loaded.
         cursors: Empty while chunks are being loaded.
-        seeds: By mirror name, until the build is published.
+        initial_copies: By mirror name, until the build is published.
         previewed_sequences: By `ShardId.key`, the end of the log that was applied early, with a chunk.
         repair_counts: By `ShardId.key`, the number of the last repair that was requested.
         repair_causes: By `ShardId.key`, for the repairs that are pending. While there is one, `manifest`
@@ -299,7 +300,7 @@ class ViewRecord(msgspec.Struct, frozen=True):
     next_row_id: int = 1
     loaded_chunk_counts: dict[str, int] = {}
     cursors: tuple[Cursor, ...] = ()
-    seeds: dict[str, Seed] = {}
+    initial_copies: dict[str, InitialCopy] = msgspec.field(default={}, name="seeds")
     previewed_sequences: dict[str, int] = {}
     repair_counts: dict[str, int] = {}
     repair_causes: dict[str, str] = {}
@@ -335,7 +336,7 @@ class ViewRecord(msgspec.Struct, frozen=True):
         return self.errors.describe_blocking() if is_loaded else None
 
     def is_in_first_load(self, shard_id: ShardId) -> bool:
-        """Return whether the shard's tables that are not in repair still need their backfills and seeds."""
+        """Return whether the shard's tables that are not in repair still need their backfills and copies."""
         pending_count = int(shard_id.key in self.repair_causes)
         return self.version is None and self.repair_counts.get(shard_id.key, 0) == pending_count
 
@@ -489,11 +490,11 @@ class ViewSnapshot:
         return min(offsets, default=None)
 
     def list_uncopied_mirrors(self, definition: ViewDefinition) -> list[str]:
-        """Return the mirrors of `definition` that have yet to be copied from their donors."""
+        """Return the mirrors of `definition` that have yet to be copied from their origin builds."""
         record = self.records.get(definition.build)
         if definition.is_frozen or (record and record.cursors):
             return []
-        return [name for name in definition.donors if not (record and name in record.seeds)]
+        return [name for name in definition.origin_builds if not (record and name in record.initial_copies)]
 
 
 def is_migration_pending(metadata: MetadataStore) -> bool:

@@ -1,4 +1,4 @@
-"""The metadata records of sharded serving. The coordinator writes all but the ceilings.
+"""The metadata records of sharded serving. The coordinator writes all but the upper bounds.
 
 | Key | Value |
 |---|---|
@@ -16,7 +16,7 @@ from crossfeed.model.addresses import Address
 SERVING_PREFIX = "serving/"
 DIRECTORY_KEY = f"{SERVING_PREFIX}directory"
 SERVED_RECORD_PREFIX = f"{SERVING_PREFIX}views/"
-CEILINGS_KEY = f"{SERVING_PREFIX}ceilings"
+UPPER_BOUNDS_KEY = f"{SERVING_PREFIX}ceilings"
 
 VersionRanks = dict[str, tuple[int, int]]
 """A build and a version, by view name."""

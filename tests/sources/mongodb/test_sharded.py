@@ -218,8 +218,8 @@ def test_no_position_includes_a_transaction_that_one_shard_has_not_logged(cluste
 def test_orphaned_documents_are_not_rows(cluster, database):
     database.shipments.insert_many({"_id": key, "region": key, "balance": 0} for key in range(20))
     move_chunk(database, 10, "shard2")
-    with pymongo.MongoClient(cluster.shards[1].url) as donor:
-        assert donor[database.name].shipments.count_documents({}) == 10
+    with pymongo.MongoClient(cluster.shards[1].url) as origin:
+        assert origin[database.name].shipments.count_documents({}) == 10
     database.shipments.delete_one({"_id": 15, "region": 15, "dest.zone": None})
     with build_replica(get_url(database), COLUMNS, chunk_row_count=4) as replica:
         replica.backfill()

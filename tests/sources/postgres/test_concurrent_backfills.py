@@ -10,7 +10,7 @@ from crossfeed.cluster.capture.retention import list_backfill_requests
 from crossfeed.cluster.capture.session import CaptureSession
 from crossfeed.engine.relations.layout import build_stored_view
 from crossfeed.planner.planner import plan_view
-from crossfeed.storage.records import Catalog, Donor, ShardId, ViewDefinition, ViewRecord, ViewSnapshot
+from crossfeed.storage.records import Catalog, OriginBuild, ShardId, ViewDefinition, ViewRecord, ViewSnapshot
 from crossfeed.storage.segments import read_changes, read_segment
 from tests.sources.postgres.database import LARGE_TEXT
 from tests.sources.postgres.test_capture_session import Capture
@@ -22,14 +22,19 @@ MOVE_SQL = "UPDATE orders SET id = -1 WHERE id = 1"
 class RepairingCapture(Capture):
     """Build 1 repairs `orders` once `may_compare` is set, and build 2 scans it once `may_scan` is set."""
 
-    def __init__(self, database, directory, monkeypatch, donors):
+    def __init__(self, database, directory, monkeypatch, origin_builds):
         super().__init__(database, directory)
         database.execute(f"UPDATE orders SET note = {LARGE_TEXT} WHERE id = 1")
         sql = {"view": "SELECT * FROM erp.orders"}
         plan = plan_view("view", sql, lambda _, name_parts: self.source.describe_table(name_parts))
         [mirror] = plan.mirrors
         published = ViewDefinition("published", 1, "", (), plan)
-        new = replace(published, name="new", build=2, donors={mirror.name: donors} if donors else {})
+        new = replace(
+            published,
+            name="new",
+            build=2,
+            origin_builds={mirror.name: origin_builds} if origin_builds else {},
+        )
         record = ViewRecord("published", 1, 1, build_stored_view(plan), version=1)
         record = replace(
             record, repair_counts={SHARD_ID.key: 1}, repair_causes={SHARD_ID.key: "lost segment"}
@@ -66,7 +71,7 @@ class RepairingCapture(Capture):
 
 
 def test_repair_ends_during_a_scan_whose_moved_rows_are_still_recovered(orders, tmp_path, monkeypatch):
-    capture = RepairingCapture(orders, tmp_path, monkeypatch, donors=())
+    capture = RepairingCapture(orders, tmp_path, monkeypatch, origin_builds=())
     with capture.run_session():
         assert capture.get_repair().exact_from is None
         capture.store_repair()
@@ -80,7 +85,7 @@ def test_repair_ends_during_a_scan_whose_moved_rows_are_still_recovered(orders, 
 
 
 def test_repair_ends_before_a_mirror_has_been_copied(orders, tmp_path, monkeypatch):
-    capture = RepairingCapture(orders, tmp_path, monkeypatch, donors=(Donor(1, ("amount",)),))
+    capture = RepairingCapture(orders, tmp_path, monkeypatch, origin_builds=(OriginBuild(1, ("amount",)),))
     with capture.run_session():
         capture.may_scan.set()
         capture.store_repair()
@@ -91,7 +96,7 @@ def test_repair_ends_before_a_mirror_has_been_copied(orders, tmp_path, monkeypat
 @pytest.fixture
 def capture_with_moved_row(orders, tmp_path, monkeypatch):
     """The log omits the large value of a row whose key changes before the repair is stored."""
-    capture = RepairingCapture(orders, tmp_path, monkeypatch, donors=())
+    capture = RepairingCapture(orders, tmp_path, monkeypatch, origin_builds=())
     with capture.run_session():
         orders.execute(MOVE_SQL)
         capture.store_repair()

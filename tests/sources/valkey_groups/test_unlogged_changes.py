@@ -33,7 +33,7 @@ def test_repair_reads_the_server_and_not_captures_copy(tmp_path):
             pipeline.wait_for(lambda: pipeline.query("SELECT * FROM tiers") == [(1, 3)])
 
 
-def test_view_without_donors_reads_the_server_and_not_captures_copy(tmp_path):
+def test_view_without_origin_builds_reads_the_server_and_not_captures_copy(tmp_path):
     with build_server(tmp_path / "server") as server, connect(server) as client:
         client.hset("tier:1", "points", 1)
         config_path = tmp_path / "crossfeed.toml"

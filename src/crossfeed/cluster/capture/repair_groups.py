@@ -69,8 +69,8 @@ class RepairGroups:
                 yield from (
                     (mirror.table.name, False)
                     for mirror in mirrors
-                    for item in definition.donors.get(mirror.name, ())
-                    if (donor := definitions.get(item.build)) and donor.is_frozen
+                    for item in definition.origin_builds.get(mirror.name, ())
+                    if (origin := definitions.get(item.build)) and origin.is_frozen
                 )
             elif gap := find_gap(definition, view, view.get_cursor(self._shard_id), record):
                 names = gap.table_names or [mirror.table.name for mirror in mirrors]

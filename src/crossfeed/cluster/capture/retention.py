@@ -27,7 +27,8 @@ class BackfillRequest:
     """A backfill that `build` needs.
 
     Attributes:
-        is_scanned: False if donors or lookups supply the rows, so that only a start in the log is needed.
+        is_scanned: False if origin builds or lookups supply the rows, so that only a start in the log is
+            needed.
         is_shared: Whether one backfill may also serve other builds.
     """
 
@@ -49,7 +50,7 @@ class BackfillRequest:
 
 
 def find_readers(views: ViewSnapshot, shard_id: ShardId) -> list[ViewDefinition]:
-    """Return the builds that follow the shard's log. A frozen one does, so that it can be a donor."""
+    """Return the builds that follow the shard's log. A frozen one does, so that it can be an origin build."""
     return [item for item in views.catalog.definitions if item.get_captured_mirrors(shard_id)]
 
 
@@ -144,7 +145,7 @@ def _precedes_gap(backfill: Backfill, record: CaptureRecord) -> bool:
 
 
 def list_uncopied_backfills(record: CaptureRecord, views: ViewSnapshot, shard_id: ShardId) -> list[Backfill]:
-    """Return the backfills that cannot end, since a donor's rows will come from a later position."""
+    """Return the backfills that cannot end, since an origin build's rows will come from a later position."""
     return [
         backfill
         for definition in views.catalog.definitions
@@ -217,8 +218,8 @@ def abandon_log(record: CaptureRecord, cause: str) -> CaptureRecord:
 def release_consumed(record: CaptureRecord, views: ViewSnapshot, shard_id: ShardId) -> CaptureRecord:
     """Drop the backfills and segments that no build will read again.
 
-    `views` may be old. Cursors only advance, a build that is loading is covered by its backfills and seeds,
-    and a build that is missing from `views` starts at or after the cursor of its donor.
+    `views` may be old. Cursors only advance, a build that is loading is covered by its backfills and initial
+    copies, and a build that is missing from `views` starts at or after the cursor of its origin build.
     """
     requests = list_backfill_requests(views, shard_id)
     backfills = tuple(item for item in record.backfills if is_requested(item, requests))
@@ -235,8 +236,10 @@ def release_consumed(record: CaptureRecord, views: ViewSnapshot, shard_id: Shard
         elif (view := views.records.get(definition.build)) and (
             shard_id.key not in view.repair_causes or shard_id.key in view.repair_tables
         ):
-            seed_cursors = [cursor for seed in view.seeds.values() for cursor in seed.cursors]
-            cursors = view.cursors or seed_cursors
+            initial_copy_cursors = [
+                cursor for initial_copy in view.initial_copies.values() for cursor in initial_copy.cursors
+            ]
+            cursors = view.cursors or initial_copy_cursors
             needed_sequences += [cursor.sequence for cursor in cursors if cursor.shard_id == shard_id]
     first_sequence = max(record.log.first_sequence, min(needed_sequences, default=record.log.next_sequence))
     return replace(record, backfills=backfills, log=replace(record.log, first_sequence=first_sequence))

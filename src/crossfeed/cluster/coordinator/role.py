@@ -167,7 +167,7 @@ class _ActiveCoordinator:
     async def _update_maintainers(self, tasks: asyncio.TaskGroup) -> None:
         """Stop, update and start maintainers to match the catalog.
 
-        They start together, so that a build never misses its predecessor or its donors.
+        They start together, so that a build never misses its predecessor or its origin builds.
         """
 
         def open_stores() -> list[ViewStore]:

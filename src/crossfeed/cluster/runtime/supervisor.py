@@ -55,7 +55,7 @@ def list_node_arguments(
 
 
 class _Child:
-    """A node. It gets each configuration on its standard input; see `crossfeed.cluster.configuration.reload`."""
+    """A node. It gets each configuration on its standard input; see `configuration.reload`."""
 
     def __init__(self, arguments: Sequence[str], environment: dict[str, str], config: Config) -> None:
         self.role = arguments[0]

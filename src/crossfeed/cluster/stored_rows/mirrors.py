@@ -1,4 +1,4 @@
-"""Reading of a build's stored mirror, and the copying of mirrors into the seed of a new build.
+"""Reading of a build's stored mirror, and the copying of mirrors into the initial copy of a new build.
 
 A mirror at a committed version is its table at an exact position P. So a copy of one mirror is exact when
 the log is replayed from P. Columns from several origins are joined by primary key. Each origin includes
@@ -13,7 +13,7 @@ from collections.abc import Iterable, Iterator, Sequence
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.cluster.transport.messages import CopyMirror, DonorColumns
+from crossfeed.cluster.transport.messages import CopyMirror, OriginColumns
 from crossfeed.columnar.arrays import drop_malformed_rows, get_arrays
 from crossfeed.columnar.hashing import compute_partitions
 from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
@@ -47,11 +47,11 @@ def read_mirror_rows(
 
 
 def _salvage_rows(
-    store: ObjectStore, donor: DonorColumns, partitions: PartitionRange
+    store: ObjectStore, origin: OriginColumns, partitions: PartitionRange
 ) -> Iterator[RowsByShard]:
     """Like `read_mirror_rows`, but ignores unmatched deletes, malformed rows and unknown shards."""
-    mirror = next(mirror for mirror in donor.plan.mirrors if mirror.name == donor.mirror_name)
-    fold = LayerFold(store, read_manifest(store, donor.manifest).layers, mirror.name, partitions)
+    mirror = next(mirror for mirror in origin.plan.mirrors if mirror.name == origin.mirror_name)
+    fold = LayerFold(store, read_manifest(store, origin.manifest).layers, mirror.name, partitions)
     for batch in split_mirror_rows(mirror.table, map(drop_malformed_rows, fold.read_inserted())):
         yield {shard: rows for shard, rows in batch.items() if shard < mirror.shard_count}
 
@@ -110,21 +110,23 @@ def _read_chunks(
 
 
 def copy_mirror(store: ObjectStore, request: CopyMirror) -> int:
-    """Write the seed's segments for one range, and return their number. Only the first donor is streamed."""
+    """Write the copy's segments for one range, and return their number. Only the first build is streamed."""
     table = request.table
 
-    def read_donor(donor: DonorColumns) -> Iterator[RowsByShard]:
-        if not donor.is_trusted:
-            return _salvage_rows(store, donor, request.partitions)
-        return read_mirror_rows(store, donor.plan, donor.manifest, donor.mirror_name, request.partitions)
+    def read_origin_build(origin: OriginColumns) -> Iterator[RowsByShard]:
+        if not origin.is_trusted:
+            return _salvage_rows(store, origin, request.partitions)
+        return read_mirror_rows(store, origin.plan, origin.manifest, origin.mirror_name, request.partitions)
 
-    first, *others = request.donors
-    lookups = [_ColumnLookup(table.select_columns(donor.columns), read_donor(donor)) for donor in others]
+    first, *others = request.origin_builds
+    lookups = [
+        _ColumnLookup(table.select_columns(origin.columns), read_origin_build(origin)) for origin in others
+    ]
     if request.scanned_table:
         chunks = _read_chunks(store, request.chunks, table, request.partitions)
         lookups.append(_ColumnLookup(request.scanned_table, chunks))
     segment_count = 0
-    for batch in read_donor(first):
+    for batch in read_origin_build(first):
         parts = {}
         for shard, rows in batch.items():
             rows = _conform_rows(rows, table.select_columns(first.columns))

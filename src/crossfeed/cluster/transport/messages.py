@@ -449,7 +449,7 @@ class LayersMerged(_Message, frozen=True):
     pieces: Layer
 
 
-class DonorColumns(msgspec.Struct, frozen=True):
+class OriginColumns(msgspec.Struct, frozen=True):
     """`columns` of the mirror `mirror_name`, in the build with `plan` at `manifest`.
 
     If not `is_trusted`, repair checks the copied rows, so those that cannot be read may be left out.
@@ -463,15 +463,15 @@ class DonorColumns(msgspec.Struct, frozen=True):
 
 
 class CopyMirror(_Message, frozen=True):
-    """Write the seed of `table` for `partitions`.
+    """Write the initial copy of `table` for `partitions`.
 
     Attributes:
-        scanned_table: The key and the columns that no donor has. `chunks` has the shard and the name of
-            each segment that holds them.
+        scanned_table: The key and the columns that no origin build has. `chunks` has the shard and the name
+            of each segment that holds them.
     """
 
     table: TableSchema
-    donors: list[DonorColumns]
+    origin_builds: list[OriginColumns]
     scanned_table: TableSchema | None
     chunks: list[tuple[int, str]]
     partitions: PartitionRange

@@ -111,9 +111,9 @@ def _select_shard(record: ViewRecord, shard_id: ShardId) -> ViewRecord:
         path_reasons={},
         cursors=select_cursors(record.cursors),
         hot_keys={},
-        seeds={
-            name: replace(seed, segment_counts=(), cursors=select_cursors(seed.cursors))
-            for name, seed in record.seeds.items()
+        initial_copies={
+            name: replace(initial_copy, segment_counts=(), cursors=select_cursors(initial_copy.cursors))
+            for name, initial_copy in record.initial_copies.items()
         },
         repair_counts=select_entry(record.repair_counts),
         repair_causes=select_entry(record.repair_causes),

@@ -149,7 +149,7 @@ class JoinRequest(msgspec.Struct, frozen=True):
 Request = ScanRequest | EvaluationRequest | JoinRequest
 
 
-class Step(NamedTuple):
+class QueryStep(NamedTuple):
     """If `request` is declined, the query is planned again without `decision`."""
 
     placeholder: str
@@ -157,13 +157,13 @@ class Step(NamedTuple):
     decision: Decision
 
 
-class Plan(NamedTuple):
+class QueryPlan(NamedTuple):
     """`sql` has the query's rows and types, but not its column names. It reads no view.
 
     `has_joins` and `has_semijoins` tell what DuckDB may plan. An anti join counts as a semijoin.
     """
 
-    steps: list[Step]
+    steps: list[QueryStep]
     sql: str
     has_joins: bool
     has_semijoins: bool

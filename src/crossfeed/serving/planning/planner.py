@@ -27,11 +27,11 @@ from crossfeed.serving.planning.plan import (
     JoinRequest,
     KeyMatch,
     Placement,
-    Plan,
+    QueryPlan,
+    QueryStep,
     Request,
     ScanRequest,
     SortValue,
-    Step,
 )
 from crossfeed.serving.planning.sources import Source, SourceFinder, is_view
 from crossfeed.serving.planning.syntax import Node
@@ -76,10 +76,10 @@ class QueryPlanner:
         self._numbered_nodes: dict[int, tuple[int, Node]] = {}
         self._ctes: dict[str, Node] = {}
         self._visited_nodes = syntax.NodeSet()
-        self._steps: list[Step] = []
+        self._steps: list[QueryStep] = []
         self._outer_sources: dict[int, list[Source]] = {}
 
-    def plan_query(self) -> Plan:
+    def plan_query(self) -> QueryPlan:
         normalizer = QueryNormalizer(self._root, self._finder, self._view_columns, self._unique_names)
         normalizer.fix_expressions(self._functions.aggregates)
         for node in list_clock_nodes(self._root, self._view_columns):
@@ -93,7 +93,7 @@ class QueryPlanner:
         join_types = _list_join_types([node for _, node in self._numbered_nodes.values()])
         self._visit_node(self._root)
         has_semijoins = not join_types.isdisjoint(("SEMI", "ANTI"))
-        return Plan(self._steps, syntax.format_query(self._root), bool(join_types), has_semijoins)
+        return QueryPlan(self._steps, syntax.format_query(self._root), bool(join_types), has_semijoins)
 
     def _decide(self, optimization: str, node: Node) -> Decision | None:
         """Return the decision to apply `optimization` to `node`, unless it has been declined."""
@@ -107,7 +107,7 @@ class QueryPlanner:
         for step in self._steps:
             if (step.request, step.decision) == (request, decision):
                 return step.placeholder
-        self._steps.append(Step(f"{PLACEHOLDER_PREFIX}{len(self._steps)}", request, decision))
+        self._steps.append(QueryStep(f"{PLACEHOLDER_PREFIX}{len(self._steps)}", request, decision))
         return self._steps[-1].placeholder
 
     def _visit_node(self, node: Node) -> None:

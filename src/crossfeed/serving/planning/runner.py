@@ -21,7 +21,7 @@ from crossfeed.serving.planning.plan import (
     EvaluationRequest,
     JoinRequest,
     Placement,
-    Plan,
+    QueryPlan,
     Request,
     ScanRequest,
 )
@@ -57,7 +57,7 @@ class PlanRunner(ABC):
         self._planner_arguments = (tuple(view_columns.items()), functions, placement)
         self._check_canceled = check_canceled
         self._results: dict[Request, str | None] = {}
-        self._final_step: tuple[Plan, dict[str, str]] | None = None
+        self._final_step: tuple[QueryPlan, dict[str, str]] | None = None
         self._has_joins = False
         self._table_names: list[str] = []
         self._unregistered_tables: dict[str, Any] = {}
@@ -251,7 +251,7 @@ def _build_plan(
     functions: FunctionClasses,
     placement: Placement,
     declined: frozenset[Decision],
-) -> Plan:
+) -> QueryPlan:
     return QueryPlanner(
         syntax.parse_query(sql), dict(view_columns), functions, placement, declined
     ).plan_query()

@@ -29,7 +29,7 @@ from crossfeed.serving.scan.operands import (
 from crossfeed.serving.scan.operators import apply_operator
 from crossfeed.serving.scan.ranges import MIRRORED_OPERATORS, find_members, find_word_range
 from crossfeed.serving.scan.requests import Call, Value
-from crossfeed.serving.store.segments import Segment, WordChunk
+from crossfeed.serving.store.segments import ColumnSegment, WordChunk
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, encode_words
 
@@ -55,7 +55,7 @@ class Compiler:
         self,
         version: TableVersion,
         evaluator: Evaluator,
-        segments: Sequence[Segment],
+        segments: Sequence[ColumnSegment],
         ranges: Mapping[int, tuple[int, int]],
         row_count: int,
     ) -> None:

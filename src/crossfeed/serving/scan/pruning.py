@@ -15,9 +15,9 @@ from crossfeed.serving.store.fact_table import FactVersion
 from crossfeed.serving.store.segments import (
     BLOCK_ROW_COUNT,
     BLOCKS_PER_SEGMENT,
-    Chunk,
+    ColumnChunk,
+    ColumnSegment,
     ColumnValues,
-    Segment,
     WordChunk,
     compute_index_keys,
 )
@@ -53,11 +53,11 @@ def probe_block_indexes(indexes: np.ndarray, keys: np.ndarray, is_found: np.ndar
 class BlockSelection:
     """Ascending `blocks`, and the `segments` that have one of them, in the same order."""
 
-    segments: Sequence[Segment]
+    segments: Sequence[ColumnSegment]
     blocks: Indexes
 
     @staticmethod
-    def from_segments(segments: Sequence[Segment]) -> "BlockSelection":
+    def from_segments(segments: Sequence[ColumnSegment]) -> "BlockSelection":
         segments = sorted(segments, key=lambda segment: segment.number)
         counts = np.array([segment.block_count for segment in segments], np.int64)
         firsts = np.array([segment.number * BLOCKS_PER_SEGMENT for segment in segments], np.int64)
@@ -105,8 +105,8 @@ class BlockSelection:
             return self
         is_found = np.zeros((self._number_limit, BLOCKS_PER_SEGMENT), np.bool_)
         dictionary = fact.encodings[column_index].dictionary
-        word_segments: list[Segment] = []
-        string_segments: list[Segment] = []
+        word_segments: list[ColumnSegment] = []
+        string_segments: list[ColumnSegment] = []
         for segment, count in zip(self.segments, np.diff(self.find_segment_starts()).tolist(), strict=True):
             if isinstance(chunk := segment.chunks[column_index], WordChunk):
                 indexed, is_selective = (
@@ -135,8 +135,8 @@ class BlockSelection:
         return self.segments[-1].number + 1 if self.segments else 0
 
 
-def _load_block_indexes(chunks: Sequence[Chunk]) -> list[tuple[pa.Array, int]]:
+def _load_block_indexes(chunks: Sequence[ColumnChunk]) -> list[tuple[pa.Array, int]]:
     """Building one takes about 10 ms."""
     if sum(chunk.block_index is None for chunk in chunks) > 1:
-        return list(map_in_threads(Chunk.load_block_index, chunks, count_cores()))
+        return list(map_in_threads(ColumnChunk.load_block_index, chunks, count_cores()))
     return [chunk.load_block_index() for chunk in chunks]

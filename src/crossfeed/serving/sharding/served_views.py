@@ -32,9 +32,9 @@ from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot
 from crossfeed.storage.serving_records import (
-    CEILINGS_KEY,
     DIRECTORY_KEY,
     SERVING_PREFIX,
+    UPPER_BOUNDS_KEY,
     ServingDirectory,
     VersionRanks,
     get_served_key,
@@ -68,7 +68,7 @@ class ServedViews:
             if reports := self._builds.get(definition.build):
                 reports.set_initial_cause(definition)
         self._minimum_ranks = get_committed_ranks(committed)
-        self._ceilings: VersionRanks = {}
+        self._upper_bounds: VersionRanks = {}
         self._served: dict[str, ViewRecord] = {}
         self._refresh_lock = asyncio.Lock()
         self._refreshed_at = 0.0
@@ -88,19 +88,19 @@ class ServedViews:
             raise TransientError(self.refresh_error.message)
 
     async def confirm_version(self, scope: SnapshotScope | None = None) -> SnapshotConfirmation | None:
-        """Also wait for the versions that a gateway with all rows may have shown (see `version_ceilings`)."""
+        """Also wait for the versions that a gateway with all rows may have shown (see `version_bounds`)."""
         await self.refresh_views()
         views = self._database.get_latest_views()
         served = get_published_ranks(views)
-        ceilings = {
+        upper_bounds = {
             name: rank
-            for name, rank in self._ceilings.items()
+            for name, rank in self._upper_bounds.items()
             if name in views and served.get(name, NO_RANK) < rank
         }
-        if not ceilings:
+        if not upper_bounds:
             return None
         committed = get_committed_ranks(await asyncio.to_thread(read_view_snapshot, self._metadata))
-        required = {name: min(rank, committed.get(name, rank)) for name, rank in ceilings.items()}
+        required = {name: min(rank, committed.get(name, rank)) for name, rank in upper_bounds.items()}
 
         def list_behind(views: ViewStates) -> list[str]:
             return [
@@ -154,8 +154,8 @@ class ServedViews:
         entries = self._metadata.get_prefix(SERVING_PREFIX)
         if self._guard:
             self._guard.check_pipeline()
-        if entry := entries.get(CEILINGS_KEY):
-            self._ceilings = msgspec.msgpack.decode(entry.value, type=VersionRanks)
+        if entry := entries.get(UPPER_BOUNDS_KEY):
+            self._upper_bounds = msgspec.msgpack.decode(entry.value, type=VersionRanks)
         if entry := entries.get(DIRECTORY_KEY):
             directory = msgspec.msgpack.decode(entry.value, type=ServingDirectory)
         else:

@@ -11,7 +11,7 @@ from crossfeed.cluster.runtime.node import RepeatedErrorLog
 from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, UnreadableObjectError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.serving.store.build_reports import BuildReports, build_unserved_status, get_rank
-from crossfeed.serving.store.checkpoints import Checkpoint, get_checkpoint_name
+from crossfeed.serving.store.checkpoints import StoreCheckpoint, get_checkpoint_name
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.table_replica import TableReplica
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
@@ -47,7 +47,7 @@ class BuildFollower(BuildReports):
         self.is_withdrawn = False
         self.pinned_sequence = record.manifest.sequence
         self.errors = RepeatedErrorLog(f"view {record.name!r}")
-        self.checkpoint = Checkpoint(
+        self.checkpoint = StoreCheckpoint(
             database.checkpoint_directory / get_checkpoint_name(record.build, partitions)
         )
         self.unreadable_object_name = ""

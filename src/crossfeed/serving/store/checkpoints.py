@@ -27,7 +27,7 @@ from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, LocalDi
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.serving.store.buffers import Buffer, BufferFile, BufferGroup
 from crossfeed.serving.store.delete_bitmaps import PAGE_SIZE, DeletedRows
-from crossfeed.serving.store.segments import Chunk, Segment, WordChunk
+from crossfeed.serving.store.segments import ColumnChunk, ColumnSegment, WordChunk
 from crossfeed.serving.store.stored_table import StoredTable, TableVersion
 from crossfeed.storage.encoding import deserialize_table, encode_header, read_header, serialize_table
 from crossfeed.storage.object_store import LocalObjectStore
@@ -84,7 +84,7 @@ def _decode_array(data: bytes) -> pa.Array:
     return get_array(deserialize_table(data), "values")
 
 
-def _preload_chunks(chunks: list[Chunk]) -> None:
+def _preload_chunks(chunks: list[ColumnChunk]) -> None:
     """Read as many as the pool has space for, the most used first."""
 
     def load_buffer(buffer: Buffer | None) -> None:
@@ -97,7 +97,7 @@ def _preload_chunks(chunks: list[Chunk]) -> None:
     list(map_in_threads(load_buffer, buffers, _PRELOAD_THREAD_COUNT))
 
 
-class Checkpoint:
+class StoreCheckpoint:
     """The one in `directory`. `sequence` is that of its manifest, whose successors must not be collected."""
 
     def __init__(self, directory: Path) -> None:
@@ -166,7 +166,7 @@ class Checkpoint:
     def restore_rows(self, saved: SavedVersion, table: StoredTable) -> None:
         """Fill the empty `table`, apart from its dimensions' rows. This waits only for the keys."""
         segments = [
-            Segment(
+            ColumnSegment(
                 item.number,
                 item.row_count,
                 item.sort_index,
@@ -193,7 +193,7 @@ class Checkpoint:
         shutil.rmtree(self._directory, ignore_errors=True)
         self.sequence, self._saved_names = None, set()
 
-    def _save_chunk(self, chunk: Chunk) -> _SavedChunk:
+    def _save_chunk(self, chunk: ColumnChunk) -> _SavedChunk:
         index_file = self._save_buffer(chunk.block_index) if chunk.block_index else None
         saved = _SavedChunk(self._save_buffer(chunk.buffer), chunk.buffer.use_count, index_file)
         if isinstance(chunk, WordChunk):
@@ -207,8 +207,8 @@ class Checkpoint:
                 os.link(buffer.directory / file.name, self._directory / file.name)
         return file
 
-    def _restore_chunk(self, saved: _SavedChunk, buffers: BufferGroup) -> Chunk:
-        chunk = Chunk(self._restore_buffer(saved.file, buffers))
+    def _restore_chunk(self, saved: _SavedChunk, buffers: BufferGroup) -> ColumnChunk:
+        chunk = ColumnChunk(self._restore_buffer(saved.file, buffers))
         if saved.zones is not None:
             zones = np.frombuffer(saved.zones, np.int64).reshape(-1, 2).copy()
             chunk = WordChunk(chunk.buffer, zones, saved.has_nulls, saved.width)

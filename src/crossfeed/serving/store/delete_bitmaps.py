@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from crossfeed.columnar.arrays import Indexes, Mask
 from crossfeed.serving.store.dictionary import grow_array
-from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, BLOCKS_PER_SEGMENT, Segment
+from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, BLOCKS_PER_SEGMENT, ColumnSegment
 
 PAGE_SIZE = BLOCK_ROW_COUNT // 8
 
@@ -24,15 +24,15 @@ class DeletedRows(NamedTuple):
     page_table: NDArray[np.int32]
     pages: NDArray[np.uint8]
 
-    def get_live_mask(self, segment: Segment) -> Mask:
+    def get_live_mask(self, segment: ColumnSegment) -> Mask:
         page_indexes = self.page_table[segment.number * BLOCKS_PER_SEGMENT :][: segment.block_count]
         bits = np.unpackbits(~self.pages[page_indexes], count=segment.row_count, bitorder="little")
         return bits.view(np.bool_)
 
-    def find_live_positions(self, segment: Segment) -> Indexes:
+    def find_live_positions(self, segment: ColumnSegment) -> Indexes:
         return np.flatnonzero(self.get_live_mask(segment))
 
-    def count_live_rows(self, segment: Segment) -> int:
+    def count_live_rows(self, segment: ColumnSegment) -> int:
         return int(np.count_nonzero(self.get_live_mask(segment)))
 
     def copy_used_pages(self, spare_count: int = 0) -> "DeletedRows":

@@ -30,10 +30,10 @@ from crossfeed.serving.store.packed_strings import gather_strings
 from crossfeed.serving.store.packed_words import ALL_WIDTHS
 from crossfeed.serving.store.segments import (
     MAX_SEGMENT_ROW_COUNT,
-    Chunk,
+    ColumnChunk,
+    ColumnSegment,
     ColumnValues,
     Encoding,
-    Segment,
     WordChunk,
     build_chunk,
 )
@@ -67,7 +67,7 @@ class FilterCounts:
 class FactVersion:
     """The columns of a segment are those of `encodings`, and then the row's key."""
 
-    segments: tuple[Segment, ...]
+    segments: tuple[ColumnSegment, ...]
     deleted_rows: DeletedRows
     encodings: tuple[Encoding, ...]
     row_count: int
@@ -77,7 +77,7 @@ class FactVersion:
 class _BuiltRows(NamedTuple):
     """The chunks of a new segment. `rows` are the indexes of its rows in the input."""
 
-    chunks: list[Chunk]
+    chunks: list[ColumnChunk]
     rows: Indexes
     hashes: Indexes
 
@@ -91,8 +91,8 @@ class FactTable:
         self._key_indexes = range(len(arrow_types), len(arrow_types) + key_count)
         self._dictionaries = {i: Dictionary([t]) for i, t in enumerate(arrow_types) if is_variable_width(t)}
         self._full_dictionaries: set[int] = set()
-        self._live_counts: dict[Segment, int] = {}
-        self._segments: dict[int, Segment] = {}
+        self._live_counts: dict[ColumnSegment, int] = {}
+        self._segments: dict[int, ColumnSegment] = {}
         self.key_index = KeyIndex(key_count)
         self._bitmaps = DeleteBitmaps()
         self._filter_counts = FilterCounts()
@@ -107,7 +107,10 @@ class FactTable:
         return sum(self._live_counts.values())
 
     def restore_rows(
-        self, segments: Sequence[Segment], dictionaries: Mapping[int, pa.Array], deleted_rows: DeletedRows
+        self,
+        segments: Sequence[ColumnSegment],
+        dictionaries: Mapping[int, pa.Array],
+        deleted_rows: DeletedRows,
     ) -> None:
         """Give an empty table the parts of a saved version, and build the index."""
         self._bitmaps = DeleteBitmaps(deleted_rows.copy_used_pages())
@@ -207,7 +210,7 @@ class FactTable:
         return array if (words := encode_words(array)) is None else words
 
     def _build_index(self, expected_row_count: int) -> None:
-        def insert_segment(segment: Segment) -> bool:
+        def insert_segment(segment: ColumnSegment) -> bool:
             positions = self._bitmaps.current.find_live_positions(segment)
             hashes = hash_row_keys([segment.chunks[index].read_values() for index in self._key_indexes])
             addresses = positions + segment.first_address
@@ -238,17 +241,17 @@ class FactTable:
         number = next(itertools.filterfalse(self._segments.__contains__, itertools.count()))
         if number >= _MAX_SEGMENT_COUNT:
             raise DataError("the view is too large for one node", "Raise gateway.shard_count.")
-        segment = Segment(number, len(built.rows), self._sort_index, built.chunks)
+        segment = ColumnSegment(number, len(built.rows), self._sort_index, built.chunks)
         self._segments[number], self._live_counts[segment] = segment, segment.row_count
         self._bitmaps.clear_segment(number)
         self.key_index.add_segment(segment)
         return np.arange(segment.first_address, segment.first_address + segment.row_count)
 
-    def _remove_segment(self, segment: Segment) -> None:
+    def _remove_segment(self, segment: ColumnSegment) -> None:
         del self._segments[segment.number], self._live_counts[segment]
         self._bitmaps.clear_segment(segment.number)
 
-    def _rewrite_segments(self, segments: Sequence[Segment]) -> None:
+    def _rewrite_segments(self, segments: Sequence[ColumnSegment]) -> None:
         """Dead rows are read too, so that one gather both drops them and sorts the others."""
         encodings, columns = self._get_encodings(), []
         for index in range(self._key_indexes.stop):

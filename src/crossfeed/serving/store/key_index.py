@@ -20,7 +20,7 @@ from crossfeed.columnar.hashing import hash_columns
 from crossfeed.columnar.intrinsics import as_pointer, get_address, prefetch_line
 from crossfeed.serving.store.dictionary import grow_array
 from crossfeed.serving.store.packed_words import BLOCK_ROW_COUNT, unpack_block
-from crossfeed.serving.store.segments import MAX_SEGMENT_ROW_COUNT, Segment, WordChunk
+from crossfeed.serving.store.segments import MAX_SEGMENT_ROW_COUNT, ColumnSegment, WordChunk
 from crossfeed.serving.store.words import Words
 
 _ENTRY_COUNT = 4
@@ -174,7 +174,7 @@ class KeyIndex:
         self._table = np.zeros((_STRIPE_COUNT, 1 + int(entry_count / _ENTRY_COUNT), _BUCKET_SIZE), np.uint8)
         self.capacity = int(expected_row_count * _MAX_LOAD / _INITIAL_LOAD)
 
-    def add_segment(self, segment: Segment) -> None:
+    def add_segment(self, segment: ColumnSegment) -> None:
         """The key chunks, which come last, must stay in memory for as long as an entry refers to them."""
         self._descriptors = grow_array(self._descriptors, segment.number + 1)
         for column, chunk in enumerate(segment.chunks[-self._descriptors.shape[1] :]):

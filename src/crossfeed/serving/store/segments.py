@@ -59,7 +59,7 @@ def compute_index_keys(values: ColumnValues) -> Indexes:
     return hash_keys([pa.array(values) if isinstance(values, np.ndarray) else values]) & -BLOCKS_PER_SEGMENT
 
 
-class Chunk:
+class ColumnChunk:
     """One column of a segment, as an Arrow array."""
 
     def __init__(self, buffer: Buffer) -> None:
@@ -93,7 +93,7 @@ class Chunk:
         return self.block_index.load_array()
 
 
-class WordChunk(Chunk):
+class WordChunk(ColumnChunk):
     """Words, as `crossfeed.serving.store.packed_words` stores them with `width` and `base`.
 
     Attributes:
@@ -122,7 +122,9 @@ def _get_base(zones: np.ndarray, width: int) -> int:
     return zones.ctypes.data if width < 0 else summarize_zones(zones)[0] - 1 if width < 8 else 0
 
 
-def build_chunk(group: BufferGroup, values: ColumnValues, widths: Sequence[int] = SCANNED_WIDTHS) -> Chunk:
+def build_chunk(
+    group: BufferGroup, values: ColumnValues, widths: Sequence[int] = SCANNED_WIDTHS
+) -> ColumnChunk:
     if isinstance(values, pa.Array) and (words := encode_words(values)) is not None:
         values = words  # The values that had no word were in other rows.
     if not isinstance(values, np.ndarray):
@@ -130,7 +132,7 @@ def build_chunk(group: BufferGroup, values: ColumnValues, widths: Sequence[int] 
         if buffer.size > max(_MAX_RESIDENT_VALUE_BYTES * len(values), _MIN_EVICTED_BYTES):
             with suppress(LocalDiskError):
                 group.pool.evict_buffer(buffer)
-        return Chunk(buffer)
+        return ColumnChunk(buffer)
     has_nulls = compute_zones(values, zones := np.empty((-(-len(values) // BLOCK_ROW_COUNT), 2), np.int64))
     width = choose_width(zones, widths)
     packed = np.empty(len(values) * abs(width) + _PADDING_SIZE, np.uint8)
@@ -139,13 +141,13 @@ def build_chunk(group: BufferGroup, values: ColumnValues, widths: Sequence[int] 
 
 
 @dataclass(frozen=True, eq=False)
-class Segment:
+class ColumnSegment:
     """At least one row, in the order of the column at `sort_index`, if that is not None."""
 
     number: int
     row_count: int
     sort_index: int | None
-    chunks: Sequence[Chunk]
+    chunks: Sequence[ColumnChunk]
 
     @cached_property
     def byte_count(self) -> int:
@@ -159,5 +161,5 @@ class Segment:
     def block_count(self) -> int:
         return -(-self.row_count // BLOCK_ROW_COUNT)
 
-    def replace_chunk(self, index: int, chunk: Chunk) -> "Segment":
+    def replace_chunk(self, index: int, chunk: ColumnChunk) -> "ColumnSegment":
         return replace(self, chunks=[*self.chunks[:index], chunk, *self.chunks[index + 1 :]])

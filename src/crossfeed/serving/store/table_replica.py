@@ -11,7 +11,7 @@ from crossfeed.columnar.cancellation import DeletedKeys
 from crossfeed.model.concurrency import prefetch_items
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.serving.store.buffers import BufferPool
-from crossfeed.serving.store.checkpoints import Checkpoint
+from crossfeed.serving.store.checkpoints import StoreCheckpoint
 from crossfeed.serving.store.fact_table import choose_thread_count
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable, TableVersion, coalesce_tables
 from crossfeed.storage.encoding import Extent
@@ -48,7 +48,7 @@ class TableReplica:
         store: ObjectStore,
         record: ViewRecord,
         partitions: PartitionRange,
-        checkpoint: Checkpoint,
+        checkpoint: StoreCheckpoint,
     ) -> None:
         """Load all rows of `record`, or else start from the earlier record of `checkpoint`."""
         saved = checkpoint.read_version()

@@ -1,10 +1,10 @@
 """Keeps reads monotonic between gateways that hold all rows and gateways that ask the query nodes.
 
 The former show a version once it is committed, and the latter only once it is served, which is later. So
-before one of the former shows a version, it stores a *ceiling* at or above that version. Each transaction of
-the latter reads the ceilings with the served records. Below its ceiling, a view must first be served at the
-version that was committed when the transaction began. A ceiling needs no removal: the served versions pass
-it.
+before one of the former shows a version, it stores an *upper bound* at or above that version. Each
+transaction of the latter reads the upper bounds with the served records. Below its upper bound, a view must
+first be served at the version that was committed when the transaction began. An upper bound needs no removal:
+the served versions pass it.
 """
 
 import threading
@@ -13,7 +13,7 @@ from crossfeed.serving.store.database import ViewStates
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import ViewSnapshot
-from crossfeed.storage.serving_records import CEILINGS_KEY, VersionRanks
+from crossfeed.storage.serving_records import UPPER_BOUNDS_KEY, VersionRanks
 
 NO_RANK = (0, 0)
 _VERSIONS_PER_WRITE = 200
@@ -32,27 +32,29 @@ def get_committed_ranks(committed: ViewSnapshot) -> VersionRanks:
     return {record.name: (build, record.version) for build, record in records if record.version}
 
 
-class CeilingWriter:
+class UpperBoundWriter:
     """Thread-safe."""
 
     def __init__(self, metadata: MetadataStore) -> None:
         self._metadata = metadata
-        self._ceilings: VersionRanks = {}
+        self._upper_bounds: VersionRanks = {}
         self._lock = threading.Lock()
 
     def cover_snapshot(self, views: ViewStates) -> ViewStates:
-        """Return `views` once no version in it is above its stored ceiling. Raises TransientError."""
+        """Return `views` once no version in it is above its stored upper bound. Raises TransientError."""
 
-        def raise_ceilings(stored: VersionRanks | None) -> VersionRanks:
-            ceilings = stored or {}
-            return ceilings | {
+        def raise_upper_bounds(stored: VersionRanks | None) -> VersionRanks:
+            upper_bounds = stored or {}
+            return upper_bounds | {
                 name: (build, version + _VERSIONS_PER_WRITE)
                 for name, (build, version) in get_published_ranks(views).items()
-                if (build, version) > ceilings.get(name, NO_RANK)
+                if (build, version) > upper_bounds.get(name, NO_RANK)
             }
 
         with self._lock:
-            if raise_ceilings(self._ceilings) != self._ceilings:
-                record = OwnedRecord.acquire(self._metadata, CEILINGS_KEY, VersionRanks, raise_ceilings)
-                self._ceilings = record.value
+            if raise_upper_bounds(self._upper_bounds) != self._upper_bounds:
+                record = OwnedRecord.acquire(
+                    self._metadata, UPPER_BOUNDS_KEY, VersionRanks, raise_upper_bounds
+                )
+                self._upper_bounds = record.value
         return views

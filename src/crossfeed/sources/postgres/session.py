@@ -50,7 +50,7 @@ from crossfeed.sources.postgres.log.replication import connect_replication
 from crossfeed.sources.postgres.log.table_log import IndexedMessages, TableLog
 from crossfeed.sources.postgres.reads import backfill
 from crossfeed.sources.postgres.reads.checksums import PostgresChecksums
-from crossfeed.sources.postgres.reads.held_snapshots import HistoryLimits, SnapshotKeeper
+from crossfeed.sources.postgres.reads.held_snapshots import HistoryLimits, SnapshotPool
 from crossfeed.sources.postgres.reads.keyless import ChangeSpool, KeylessSnapshot
 from crossfeed.sources.postgres.reads.lookups import Lookups
 from crossfeed.sources.postgres.schema.catalog import Catalog
@@ -122,7 +122,7 @@ class PostgresSession(SourceSession):
         self._moved_rows: dict[str, MovedRows] = {}
         self._spools: dict[str, ChangeSpool] = {}
         self._resources = ExitStack()
-        self._keeper = SnapshotKeeper(self._pool, history_limits)
+        self._snapshot_pool = SnapshotPool(self._pool, history_limits)
         state = SessionState(_STATE_VERSION, CapturedSchema(), {})
         if self._stored_state:
             state = msgspec.msgpack.decode(self._stored_state, type=SessionState)
@@ -134,7 +134,7 @@ class PostgresSession(SourceSession):
             self.close()
             raise
         self._lookups = Lookups(
-            self._pool, self._keeper, self._monitor.schema, self._generation, request.chunk_row_count
+            self._pool, self._snapshot_pool, self._monitor.schema, self._generation, request.chunk_row_count
         )
         self._gate = CommitGate(self._pool, self._primary_monitor)
 
@@ -179,9 +179,9 @@ class PostgresSession(SourceSession):
                 or not self._monitor.allows_checkpoint(self._lsn)
             ):
                 self._checkpoint = None
-                self._keeper.add_changes(logged, None)
+                self._snapshot_pool.add_changes(logged, None)
                 return LogBatch(changes, None)
-            self._keeper.add_changes(logged, self._lsn)
+            self._snapshot_pool.add_changes(logged, self._lsn)
             return self._build_checkpoint_batch(changes)
 
     def acknowledge(self, checkpoint: Checkpoint) -> None:
@@ -211,7 +211,7 @@ class PostgresSession(SourceSession):
 
     def retain_history(self, oldest_offset: LogOffset | None) -> LogOffset | None:
         oldest_lsn = oldest_offset and max(oldest_offset, (self._generation, 0))[1]
-        start_lsn = self._keeper.retain_history(oldest_lsn, self._lsn)
+        start_lsn = self._snapshot_pool.retain_history(oldest_lsn, self._lsn)
         return None if start_lsn is None else (self._generation, start_lsn)
 
     def look_up_rows(self, table: TableSchema, keys: pa.Table, position: Position) -> pa.Table:
@@ -467,7 +467,7 @@ class PostgresSession(SourceSession):
                     concatenate_changes([changes[name], completions]) if name in changes else completions
                 )
         if self._monitor.has_unlogged_changes:
-            self._keeper.history = None  # No earlier snapshot can be compensated from the log.
+            self._snapshot_pool.history = None  # No earlier snapshot can be compensated from the log.
         self._partition_log.update_empty_partitions(self._lsn)
         gaps = self._monitor.pass_checkpoint(self._lsn)
         for name, table_log in self._table_logs.items():

@@ -26,7 +26,7 @@ from crossfeed.catalog.reconciliation import find_reconfigured_mirrors
 from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.cluster.coordinator.access_paths.mirror_access import (
     DECISION_INTERVAL,
-    OUTRUN_HISTORY_CAUSE,
+    EXPIRED_HISTORY_CAUSE,
     SLICE_ROW_COUNT_PER_RANGE,
     MirrorController,
 )
@@ -157,13 +157,13 @@ class AccessController:
             if mirror.table.source not in held
         )
 
-    def list_outrun_mirrors(self, failed: ViewRecord, attempted_at: float = 0.0) -> list[Mirror]:
+    def list_expired_mirrors(self, failed: ViewRecord, attempted_at: float = 0.0) -> list[Mirror]:
         """Return the mirrors whose history has passed `failed`, unless by DDL since `attempted_at`."""
         mirrors = filter(failed.needs_lookups, self._definition.plan.mirrors)
         return [
             mirror
             for mirror in mirrors
-            if self._controllers[mirror.name].has_outrun_history(failed)
+            if self._controllers[mirror.name].has_expired_history(failed)
             and self._membership.alteration_times.get(mirror.table.label, 0.0) <= attempted_at
         ]
 
@@ -174,14 +174,14 @@ class AccessController:
         return [mirror for mirror in mirrors if times.get(mirror.table.label, -1.0) >= attempted_at]
 
     def widen_for_repair(
-        self, record: ViewRecord, mirrors: Sequence[Mirror], cause: str = OUTRUN_HISTORY_CAUSE
+        self, record: ViewRecord, mirrors: Sequence[Mirror], cause: str = EXPIRED_HISTORY_CAUSE
     ) -> ViewRecord:
         for mirror in mirrors:
             record = self._controllers[mirror.name].widen_for_repair(record, cause)
         return record
 
     def plan_steps(
-        self, base: ViewRecord, record: ViewRecord, step_count: int, is_netted: bool = False
+        self, base: ViewRecord, record: ViewRecord, step_count: int, is_consolidated: bool = False
     ) -> list[StepAccess]:
         """Plan the `step_count` steps from `base` to `record`, and any that the partial mirrors add."""
         mirrors = [m for m in self._definition.plan.mirrors if record.get_access_path(m) != "mirror"]
@@ -225,7 +225,9 @@ class AccessController:
         if any(gaps.values()):
             row_count = max((size.row_count for size in record.mirror_sizes.values()), default=0)
             total = row_count // (SLICE_ROW_COUNT_PER_RANGE * self._membership.range_count) + 1
-            if total == 1 or is_netted:  # Between two steps rows are padded, which can fail an expression.
+            if (
+                total == 1 or is_consolidated
+            ):  # Between two steps rows are padded, which can fail an expression.
                 steps[0] = plan_step(True, Slice(0, 1))
             else:
                 steps += [plan_step(False, Slice(number, total)) for number in range(total)]

@@ -25,7 +25,7 @@ from crossfeed.storage.records import (
 _WINDOW_SECONDS = 30.0
 DECISION_INTERVAL = 1.0
 RECURRING_DDL_CAUSE = "DDL kept invalidating the snapshots that lookups need"
-OUTRUN_HISTORY_CAUSE = "a version took longer than the source keeps the history for its lookups"
+EXPIRED_HISTORY_CAUSE = "a version took longer than the source keeps the history for its lookups"
 SLICE_ROW_COUNT_PER_RANGE = 100_000
 _PAGE_BACKOFF_DELAYS = (2.0, 600.0)
 _MIN_LOOKUP_RETRY_DELAY, _MAX_LOOKUP_RETRY_DELAY = 1.0, 10.0
@@ -130,7 +130,7 @@ class MirrorController:
             return False
         return time.monotonic() < min(outage.retry_at, outage.started_at + self.model.config.max_log_delay)
 
-    def has_outrun_history(self, failed: ViewRecord) -> bool:
+    def has_expired_history(self, failed: ViewRecord) -> bool:
         """Return whether the history has passed the version `failed`, although the log is within it."""
         reports = (self._membership.captures[shard_id] for shard_id in self._shard_ids)
         return not self.has_history(failed) and all(map(_has_reached_history, reports))

@@ -44,8 +44,10 @@ def find_replay_start(
     if not record.is_in_first_load(shard_id):
         return ReplayStart.from_cursor(record.get_cursor(shard_id))
     start = find_backfill_start(0)
-    if (seed := record.seeds.get(mirror.name)) and seed.cursors:
-        start = ReplayStart.from_cursor(next(item for item in seed.cursors if item.shard_id == shard_id))
+    if (initial_copy := record.initial_copies.get(mirror.name)) and initial_copy.cursors:
+        start = ReplayStart.from_cursor(
+            next(item for item in initial_copy.cursors if item.shard_id == shard_id)
+        )
     if start is None or not record.cursors:
         return start
     cursor = record.get_cursor(shard_id)

@@ -1,10 +1,10 @@
-"""When a new build's mirrors are copied from its donors, and where the replay over them starts.
+"""When a new build's mirrors are copied from its origin builds, and where the replay over them starts.
 
-- One donor supplies every column: the replay starts at the donor's own cursor, and capture is not involved.
+- One build supplies every column: the replay starts at its cursor, and capture is not involved.
 - The columns have several origins: the log has all of them only from the start of the mirror's backfill, so
-  each donor must first reach that start. Capture ends the backfill only after the copy.
-- A donor has stopped short of that, or its log has not been kept: the rows are copied all the same, and
-  repair then fetches those that differ from the source.
+  each origin build must first reach that start. Capture ends the backfill only after the copy.
+- An origin build has stopped short of that, or its log has not been kept: the rows are copied all the same,
+  and repair then fetches those that differ from the source.
 """
 
 import asyncio
@@ -19,18 +19,18 @@ from crossfeed.cluster.coordinator.commits.view_store import ViewStore
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.steps.scheduling import Scheduler
 from crossfeed.cluster.transport.connection import Connection
-from crossfeed.cluster.transport.messages import CopyMirror, DonorColumns, MirrorCopied
+from crossfeed.cluster.transport.messages import CopyMirror, MirrorCopied, OriginColumns
 from crossfeed.model.errors import TransientError, UnreadableObjectError
 from crossfeed.model.partitions import PartitionRange, split_partitions
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import Position
-from crossfeed.storage.records import Backfill, Cursor, Seed, ViewDefinition, ViewRecord, list_shards
+from crossfeed.storage.records import Backfill, Cursor, InitialCopy, ViewDefinition, ViewRecord, list_shards
 
 _logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
-class DonorState:
+class OriginState:
     """`record` is read once, so that the cursors and the manifest belong to one version."""
 
     definition: ViewDefinition
@@ -44,7 +44,7 @@ class DonorState:
         return own_mirror.name
 
     def is_continued(self, mirror: Mirror) -> bool:
-        """Return whether the donor has all rows, and capture keeps the log from the donor's cursors."""
+        """Return whether the build has all rows, and capture keeps the log from its cursors."""
         is_in_repair = any(key.key in self.record.repair_causes for key in list_shards(mirror))
         incomplete = {*self.definition.invalid_mirrors, *self.record.partial_mirrors}
         return not is_in_repair and self.get_mirror_name(mirror) not in incomplete
@@ -64,55 +64,65 @@ async def copy_next_mirror(
     store: ViewStore,
     scheduler: Scheduler,
     membership: Membership,
-    find_donor: Callable[[int], DonorState | None],
+    find_origin_build: Callable[[int], OriginState | None],
 ) -> bool:
-    """Commit the seed of one mirror whose origins are ready. Return false if there is none."""
+    """Commit the initial copy of one mirror whose origins are ready. Return false if there is none."""
     for mirror in definition.plan.mirrors:
-        if mirror.name not in definition.donors or mirror.name in store.record.seeds:
+        if mirror.name not in definition.origin_builds or mirror.name in store.record.initial_copies:
             continue
         shard_ids = [] if definition.has_single_origin(mirror) else list_shards(mirror)
         if not scheduler.captures.keys() >= set(list_shards(mirror)):
             continue
         found = [scheduler.find_backfill(store.record, mirror, shard_id) for shard_id in shard_ids]
         backfills = [backfill for backfill in found if backfill and backfill.is_stored]
-        donors = [donor for item in definition.donors[mirror.name] if (donor := find_donor(item.build))]
-        has_all_donors = len(donors) == len(definition.donors[mirror.name])
+        origin_builds = [
+            origin
+            for item in definition.origin_builds[mirror.name]
+            if (origin := find_origin_build(item.build))
+        ]
+        has_all_origin_builds = len(origin_builds) == len(definition.origin_builds[mirror.name])
         if len(backfills) < len(shard_ids):
             continue
-        behind = [donor for donor in donors if backfills and not donor.has_reached(mirror, backfills)]
-        if any(not donor.is_stopped for donor in behind):
+        behind = [
+            origin for origin in origin_builds if backfills and not origin.has_reached(mirror, backfills)
+        ]
+        if any(not origin.is_stopped for origin in behind):
             continue
 
         with ExitStack() as resources:
             attempt = resources.enter_context(store.start_attempt())
-            for donor in donors:
-                resources.enter_context(donor.store.pin_manifest(donor.record.manifest))
-            donor_columns = [
-                DonorColumns(
-                    donor.definition.plan,
-                    donor.record.manifest,
-                    donor.get_mirror_name(mirror),
+            for origin in origin_builds:
+                resources.enter_context(origin.store.pin_manifest(origin.record.manifest))
+            origin_columns = [
+                OriginColumns(
+                    origin.definition.plan,
+                    origin.record.manifest,
+                    origin.get_mirror_name(mirror),
                     item.columns,
-                    donor.is_continued(mirror),
+                    origin.is_continued(mirror),
                 )
-                for donor, item in zip(donors, definition.donors[mirror.name], strict=False)
+                for origin, item in zip(origin_builds, definition.origin_builds[mirror.name], strict=False)
             ]
             request = CopyMirror(
                 mirror.table,
-                donor_columns,
+                origin_columns,
                 definition.get_scanned_table(mirror),
                 [(shard, name) for shard, item in enumerate(backfills) for name in item.list_chunk_names()],
                 PartitionRange(),
                 attempt.get_object_name(definition.build, "seed"),
             )
-            # If a donor is dropped or unreadable, the seed is empty, and repair fetches every row.
-            counts = await _copy_ranges(request, membership) if has_all_donors else ()
-            if behind or not counts or not all(donor.is_continued(mirror) for donor in donors):
+            # If an origin build is dropped or unreadable, the copy is empty, and repair fetches every row.
+            counts = await _copy_ranges(request, membership) if has_all_origin_builds else ()
+            if behind or not counts or not all(origin.is_continued(mirror) for origin in origin_builds):
                 cursors = tuple(Cursor(key, 0, Position(0, 0), "", 0.0) for key in list_shards(mirror))
             else:
-                cursors = () if backfills else tuple(map(donors[0].record.get_cursor, list_shards(mirror)))
-            seeds = store.record.seeds | {mirror.name: Seed(request.name_prefix, counts, cursors)}
-            await store.commit_record(replace(store.record, seeds=seeds))
+                cursors = (
+                    () if backfills else tuple(map(origin_builds[0].record.get_cursor, list_shards(mirror)))
+                )
+            initial_copies = store.record.initial_copies | {
+                mirror.name: InitialCopy(request.name_prefix, counts, cursors)
+            }
+            await store.commit_record(replace(store.record, initial_copies=initial_copies))
         return True
     return False
 

@@ -45,8 +45,12 @@ class LostObjectDetector:
     def _read_object(self, name: str, records: Sequence[ViewRecord]) -> None:
         store = self._storage.objects
         check_marker(self._storage)
-        seeds = (seed for record in records for seed in record.seeds.values())
-        if name.startswith(CAPTURE_RECORD_PREFIX) or any(name in seed.list_segment_names() for seed in seeds):
+        initial_copies = (
+            initial_copy for record in records for initial_copy in record.initial_copies.values()
+        )
+        if name.startswith(CAPTURE_RECORD_PREFIX) or any(
+            name in initial_copy.list_segment_names() for initial_copy in initial_copies
+        ):
             for part in read_segment(store, name).parts.values():
                 read_changes(store, part.extent)
             return

@@ -12,10 +12,13 @@ from msgspec.structs import replace
 
 from crossfeed.catalog.damaged_builds import report_damaged_build
 from crossfeed.cluster.coordinator.access_paths.controller import AccessController
-from crossfeed.cluster.coordinator.access_paths.mirror_access import OUTRUN_HISTORY_CAUSE, RECURRING_DDL_CAUSE
+from crossfeed.cluster.coordinator.access_paths.mirror_access import (
+    EXPIRED_HISTORY_CAUSE,
+    RECURRING_DDL_CAUSE,
+)
 from crossfeed.cluster.coordinator.builds import transitions
 from crossfeed.cluster.coordinator.builds.gaps import Gap
-from crossfeed.cluster.coordinator.builds.initial_copies import DonorState, copy_next_mirror
+from crossfeed.cluster.coordinator.builds.initial_copies import OriginState, copy_next_mirror
 from crossfeed.cluster.coordinator.builds.lost_objects import LostObjectDetector
 from crossfeed.cluster.coordinator.builds.upgrades import describe_outdated_plan
 from crossfeed.cluster.coordinator.commits.view_store import ViewStore
@@ -289,7 +292,11 @@ class ViewMaintainer:
             self._progress = scheduler.describe_progress(self._latest) if scheduler else self._progress
             # Other views' repairs of a table wait for its copy, so that must not wait for another source.
             if await copy_next_mirror(
-                self.definition, self.store, self._create_scheduler(), self._membership, self._find_donor
+                self.definition,
+                self.store,
+                self._create_scheduler(),
+                self._membership,
+                self._find_origin_build,
             ):
                 self._latest = self.store.record
                 return True
@@ -331,10 +338,10 @@ class ViewMaintainer:
                 return
         if self._access.try_hold_sources(failed):
             return
-        mirrors = self._access.list_outrun_mirrors(failed, attempted_at) if self._latest.cursors else []
-        self._set_state(self._state.record_missing_history(is_outrun=bool(mirrors)))
+        mirrors = self._access.list_expired_mirrors(failed, attempted_at) if self._latest.cursors else []
+        self._set_state(self._state.record_missing_history(is_history_expired=bool(mirrors)))
         if self._state.is_widening_due(attempted_at):
-            await self._widen_mirrors(mirrors, OUTRUN_HISTORY_CAUSE, attempted_at)
+            await self._widen_mirrors(mirrors, EXPIRED_HISTORY_CAUSE, attempted_at)
         else:
             await asyncio.sleep(max(_MISSING_HISTORY_RETRY_DELAY, time.monotonic() - attempted_at))
 
@@ -382,25 +389,25 @@ class ViewMaintainer:
             scheduler.create_schedule,
             record,
             STEP_SIZE_PER_RANGE * range_count,
-            self._state.is_netting,
+            self._state.is_consolidating,
             self._access.list_held_sources(),
         )
         is_idle = record.cursors and not record.repair_causes and not scheduler.find_unfinished_logs(record)
         schedule = create_schedule() if is_idle else await asyncio.to_thread(create_schedule)
-        if record.cursors or self._state.is_netting:
+        if record.cursors or self._state.is_consolidating:
             return schedule
         return split_backfill_step(self.definition.plan, schedule, self._state.split_count)
 
-    def _find_donor(self, build: int) -> DonorState | None:
-        if (donor := self._builds.maintainers.get(build)) is None:
+    def _find_origin_build(self, build: int) -> OriginState | None:
+        if (origin := self._builds.maintainers.get(build)) is None:
             return None
-        is_stopped = donor._state.error is not None or donor._is_superseded()
-        return DonorState(donor.definition, donor.store, donor.store.record, is_stopped)
+        is_stopped = origin._state.error is not None or origin._is_superseded()
+        return OriginState(origin.definition, origin.store, origin.store.record, is_stopped)
 
     async def _request_repairs(self, gaps: dict[ShardId, Gap], record: ViewRecord | None = None) -> None:
         await self.store.commit_record(transitions.request_repairs(record or self._latest, gaps))
         self._latest = self.store.record
-        self._set_state(self._state.end_netting())
+        self._set_state(self._state.end_consolidation())
 
     async def _commit_schedule(
         self, schedule: Schedule, scheduler: Scheduler, runners: Sequence[ReplicaState]
@@ -411,7 +418,7 @@ class ViewMaintainer:
             if is_first_version:
                 await locks.enter_async_context(self._builds.catalog_lock)
             accesses = self._access.plan_steps(
-                self._latest, schedule.record, len(schedule.steps), self._state.is_netting
+                self._latest, schedule.record, len(schedule.steps), self._state.is_consolidating
             )
             has_changed = bool(accesses) or transitions.has_changed(record, self._latest)
             if accesses:

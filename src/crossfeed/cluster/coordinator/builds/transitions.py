@@ -10,8 +10,9 @@ each is exact. Four rules keep it:
 4. A build is published only at or after the checkpoints that were stored when its maintainer started
    (`has_reached`). No version of a removed build, whose record is gone, was beyond those.
 
-A `DataError` escalates, since a later change may correct the row. The version is first tried again *netted*
-(see `scheduling`). If the correction is further on than one step holds, a repair skips to the present.
+A `DataError` escalates, since a later change may correct the row. The version is first tried again
+*consolidated* (see `scheduling`). If the correction is further on than one step holds, a repair skips to the
+present.
 """
 
 import dataclasses
@@ -31,7 +32,7 @@ from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
 _DATA_ERROR_RETRY_DELAY = 3.0
 _DELAY_REPORT_SECONDS = 10.0
-_MAX_OUTRUN_COUNT = 3
+_MAX_EXPIRED_HISTORY_COUNT = 3
 _FIRST_REPAIR_DELAY, _MAX_REPAIR_DELAY = 60.0, 3600.0
 
 
@@ -43,19 +44,19 @@ class BuildState:
         error: Why the build is stopped, as users see it.
         move_count: How often the current version has left a slow worker.
         failure: Why its last attempt failed.
-        outrun_count: How many attempts in a row have taken longer than a source's history lasts.
+        expired_history_count: How many attempts in a row have taken longer than a source's history lasts.
         split_count: How often workers have refused the current backfill step as too large.
     """
 
     error: str | None = None
     delayed_since: float | None = None
-    is_netting: bool = False
+    is_consolidating: bool = False
     is_taking_over: bool = False
     move_count: int = 0
     repair_delay: float = 0.0
     repair_due_at: float = float("-inf")
     failure: str | None = None
-    outrun_count: int = 0
+    expired_history_count: int = 0
     split_count: int = 0
 
     def record_success(self, record: ViewRecord) -> "BuildState":
@@ -82,27 +83,29 @@ class BuildState:
 
     def record_data_error(self, cause: str, attempt_seconds: float) -> tuple[Self, float]:
         """Also return the seconds until the next attempt."""
-        if not self.is_netting:
-            return dataclasses.replace(self, is_netting=True, is_taking_over=False), 0.0
+        if not self.is_consolidating:
+            return dataclasses.replace(self, is_consolidating=True, is_taking_over=False), 0.0
         return self.record_stop(cause), max(_DATA_ERROR_RETRY_DELAY, 3 * attempt_seconds)
 
     def is_repair_due(self, now: float) -> bool:
         """Return whether a repair may follow a `DataError`."""
-        return self.is_netting and now >= self.repair_due_at
+        return self.is_consolidating and now >= self.repair_due_at
 
-    def record_missing_history(self, is_outrun: bool) -> Self:
-        return dataclasses.replace(self, outrun_count=self.outrun_count + 1 if is_outrun else 0)
+    def record_missing_history(self, is_history_expired: bool) -> Self:
+        return dataclasses.replace(
+            self, expired_history_count=self.expired_history_count + 1 if is_history_expired else 0
+        )
 
     def is_widening_due(self, now: float) -> bool:
-        """Return whether a repair may widen the mirrors whose history the attempts have outrun."""
-        return self.outrun_count >= _MAX_OUTRUN_COUNT and now >= self.repair_due_at
+        """Return whether a repair may widen the mirrors whose history expired during the attempts."""
+        return self.expired_history_count >= _MAX_EXPIRED_HISTORY_COUNT and now >= self.repair_due_at
 
     def postpone_next_repair(self, now: float) -> Self:
         delay = min(max(2 * self.repair_delay, _FIRST_REPAIR_DELAY), _MAX_REPAIR_DELAY)
         return dataclasses.replace(self, repair_delay=delay, repair_due_at=now + delay)
 
-    def end_netting(self) -> Self:
-        return dataclasses.replace(self, is_netting=False)
+    def end_consolidation(self) -> Self:
+        return dataclasses.replace(self, is_consolidating=False)
 
     def begin_takeover(self) -> Self:
         return dataclasses.replace(self, is_taking_over=True)
@@ -157,7 +160,7 @@ def publish_build(record: ViewRecord, predecessor: ViewRecord | None) -> ViewRec
         if not has_reached(record, offsets):
             return record
     last_version = (predecessor.version or 0) if predecessor else get_era(record.epoch) * NUMBERS_PER_ERA
-    return replace(record, version=last_version + 1, seeds={}, previewed_sequences={})
+    return replace(record, version=last_version + 1, initial_copies={}, previewed_sequences={})
 
 
 def can_pipeline(committed: ViewRecord, parent: ViewRecord, state: BuildState) -> bool:
@@ -166,7 +169,7 @@ def can_pipeline(committed: ViewRecord, parent: ViewRecord, state: BuildState) -
     Capture acts on committed records for backfills, repairs and lookups.
     """
     has_capture_requests = committed.version is None or committed.repair_causes or parent.partial_mirrors
-    return not (has_capture_requests or state.is_netting)
+    return not (has_capture_requests or state.is_consolidating)
 
 
 def add_step_results(record: ViewRecord, results: Sequence[StepDone]) -> ViewRecord:
@@ -181,5 +184,5 @@ def add_step_results(record: ViewRecord, results: Sequence[StepDone]) -> ViewRec
 def withhold_blocked_publication(record: ViewRecord, base: ViewRecord) -> ViewRecord:
     """Undo `publish_build` if the steps from `base` to `record` have left a blocking error."""
     if record.errors.blocking.count and base.version is None:
-        return replace(record, version=None, seeds=base.seeds)
+        return replace(record, version=None, initial_copies=base.initial_copies)
     return record

@@ -255,8 +255,10 @@ class ViewStore:
     async def _list_objects(self) -> None:
         started_at = time.monotonic()
         names = await asyncio.to_thread(self._objects.list_names, get_view_key(self._build))
-        seeds = () if self.record.cursors else self.record.seeds.values()
-        attempts = self._running_attempts | {Attempt.parse_object_name(seed.name_prefix) for seed in seeds}
+        initial_copies = () if self.record.cursors else self.record.initial_copies.values()
+        attempts = self._running_attempts | {
+            Attempt.parse_object_name(initial_copy.name_prefix) for initial_copy in initial_copies
+        }
         self._garbage.add_listing(names, self._manifest, attempts, time.monotonic())
         self._listing_backoff.record_attempt((time.monotonic() - started_at) / _MAX_BACKGROUND_SHARE)
 
@@ -274,8 +276,8 @@ class ViewStore:
         self._garbage.add_dead_objects(dead_names, self._manifest.head.sequence, time.monotonic())
 
     def _write_record(self, record: ViewRecord) -> None:
-        if self.record.seeds:
-            self._listing_backoff.reset()  # No manifest has a seed's objects, so only a listing finds them.
+        if self.record.initial_copies:
+            self._listing_backoff.reset()  # No manifest has their objects, so only a listing finds them.
         self._record.write(self.get_published_record(record))
 
     async def _run_merge(self, merge: _Merge) -> None:

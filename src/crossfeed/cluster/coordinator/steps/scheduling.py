@@ -1,15 +1,15 @@
 """The choice of what a view's next version reads.
 
-A view first loads its seeds and backfill chunks, table by table in the plan's order, and then follows the
-logs. Each table's replay has its own start.
+A view first loads its initial copies and backfill chunks, table by table in the plan's order, and then
+follows the logs. Each table's replay has its own start.
 
 Invariant: a version's cursor in each log is at a checkpoint, so it holds whole transactions. A version
 is split into steps of bounded size. Only a transaction larger than one step needs more, and a repair: its
 differences, and the new log up to where they are exact, are one version, so no reader sees a part of them.
 
 An expression fails on a row, even if a later change corrects that row, unless both are in one step. So a
-*netted* schedule puts as much of the log into one step as fits in memory. While chunks are being loaded it
-applies the log early. That is harmless, because the replay writes the same values again, provided that no
+*consolidated* schedule puts as much of the log into one step as fits in memory. While chunks are being loaded
+it applies the log early. That is harmless, because the replay writes the same values again, provided that no
 change reads another row or is to a keyless table, and that the view is not published before the replay has
 passed that point.
 """
@@ -56,7 +56,7 @@ class _Limits(NamedTuple):
     segment_count: int
 
 
-_NETTED_LIMITS = _Limits(256 << 20, 4000)
+_CONSOLIDATED_LIMITS = _Limits(256 << 20, 4000)
 
 
 @dataclass
@@ -124,17 +124,17 @@ class Scheduler:
         self._segments = segments
 
     def create_schedule(
-        self, record: ViewRecord, step_size: int, is_netted: bool, held_sources: Collection[str] = ()
+        self, record: ViewRecord, step_size: int, is_consolidated: bool, held_sources: Collection[str] = ()
     ) -> Schedule:
         """Return the next commit. Its record equals `record` if there is nothing to do.
 
         No shard may be in `find_gaps`, and every pending repair must be ready. `held_sources` do not advance.
         """
         if record.cursors:
-            return self._schedule_logs(record, step_size, is_netted, held_sources)
+            return self._schedule_logs(record, step_size, is_consolidated, held_sources)
         # Every range gets all chunks of a replicated table, so these steps set the workers' peak memory.
         schedule = self._schedule_chunks(record, step_size // 2)
-        return self._preview_logs(schedule) if is_netted and schedule.steps else schedule
+        return self._preview_logs(schedule) if is_consolidated and schedule.steps else schedule
 
     def find_gaps(self, record: ViewRecord) -> dict[ShardId, Gap]:
         """Return the gap of each shard whose log does not continue its cursor and has no repair yet."""
@@ -181,7 +181,7 @@ class Scheduler:
 
         def has_replayed(cursor: Cursor) -> bool:
             shard_id = cursor.shard_id
-            # A donor of one table also stops at positions at which a pair of tables has an error.
+            # An origin build of one table also stops at positions at which a pair of tables has an error.
             if cursor.position.log_offset < self._find_corrected_offset(shard_id):
                 return False
             if (
@@ -216,10 +216,14 @@ class Scheduler:
         row_count = sum(scan.row_count for _, scan in scans if scan)
         if not all(scan and scan.chunk_count is not None for _, scan in scans):
             return f"planning the scans, {row_count:,} rows read"
-        if record.seeds.keys() != definition.donors.keys():
+        if record.initial_copies.keys() != definition.origin_builds.keys():
             return f"copying the rows of other views, {row_count:,} rows read"
-        direct_scans = [scan for mirror, scan in scans if scan and mirror.name not in definition.donors]
-        copied_count = sum(sum(seed.segment_counts) for seed in record.seeds.values())
+        direct_scans = [
+            scan for mirror, scan in scans if scan and mirror.name not in definition.origin_builds
+        ]
+        copied_count = sum(
+            sum(initial_copy.segment_counts) for initial_copy in record.initial_copies.values()
+        )
         chunk_count = copied_count + sum(scan.chunk_count or 0 for scan in direct_scans)
         read_count = copied_count + sum(scan.stored_chunk_count for scan in direct_scans)
         loaded_count = sum(record.loaded_chunk_counts.values())
@@ -254,9 +258,9 @@ class Scheduler:
 
     def _list_chunks(self, record: ViewRecord, mirror: Mirror) -> tuple[dict[str, list[str]], bool]:
         """Return the stored segments by their key in `loaded_chunk_counts`, and whether those are all."""
-        if mirror.name in self._definition.donors:
-            seed = record.seeds.get(mirror.name)
-            return ({mirror.name: seed.list_segment_names()}, True) if seed else ({}, False)
+        if mirror.name in self._definition.origin_builds:
+            initial_copy = record.initial_copies.get(mirror.name)
+            return ({mirror.name: initial_copy.list_segment_names()}, True) if initial_copy else ({}, False)
         backfills = [self.find_backfill(record, mirror, shard_id) for shard_id in list_shards(mirror)]
         names = {
             f"{mirror.name}/{shard}": backfill.list_chunk_names()
@@ -319,7 +323,7 @@ class Scheduler:
             }
             if starts:
                 first = self._create_first_cursor(shard_id, starts)
-                reads, end = self._read_log(first, starts, _NETTED_LIMITS)
+                reads, end = self._read_log(first, starts, _CONSOLIDATED_LIMITS)
                 reads = [read for read in reads if read[0][0] in starts]
                 if not any(part.has_partial_moves for _, part in reads):
                     group += reads
@@ -330,15 +334,15 @@ class Scheduler:
         return Schedule([step], replace(record, previewed_sequences=previewed_sequences))
 
     def _schedule_logs(
-        self, record: ViewRecord, step_size: int, is_netted: bool, held_sources: Collection[str]
+        self, record: ViewRecord, step_size: int, is_consolidated: bool, held_sources: Collection[str]
     ) -> Schedule:
         steps: list[StepInput] = []
         cursors = []
         # One range reads all of a shard's share, so that share is also bounded on its own.
-        group_size = _NETTED_LIMITS.size if is_netted else min(step_size, 2 * STEP_SIZE_PER_RANGE)
+        group_size = _CONSOLIDATED_LIMITS.size if is_consolidated else min(step_size, 2 * STEP_SIZE_PER_RANGE)
         # Few shards use all of their share, so the shares may add up to more than a step.
         share = min(group_size, 2 * step_size // max(1, len(self.find_unfinished_logs(record))))
-        limits = _NETTED_LIMITS if is_netted else _Limits(share, _MAX_SEGMENTS_PER_VERSION)
+        limits = _CONSOLIDATED_LIMITS if is_consolidated else _Limits(share, _MAX_SEGMENTS_PER_VERSION)
         self._prefetch_segments(record)
         for cursor in record.cursors:
             if cursor.shard_id.key in record.repair_causes:
@@ -432,7 +436,7 @@ class Scheduler:
     def _create_cursor(
         self, shard_id: ShardId, sequence: int, position: Position, complete_at: float
     ) -> Cursor:
-        # A donor's position can be older than the capture of the build's other tables.
+        # An origin build's position can be older than the capture of the build's other tables.
         names = {mirror.table.name for mirror in self._definition.get_captured_mirrors(shard_id)}
         text = position.format_for_tables(names & position.table_texts.keys())
         cause = self.captures[shard_id].unknown_lag_cause

@@ -68,7 +68,7 @@ class ExportedSnapshot:
         return self.snapshot.is_visible(transaction_ids)
 
 
-class SnapshotKeeper:
+class SnapshotPool:
     """Maintains `history` while lookups are expected. Its own thread exports, so the log never waits.
 
     Attributes:

@@ -21,7 +21,7 @@ from crossfeed.sources.compensation import Compensation, find_key_indexes, selec
 from crossfeed.sources.postgres.client.connection import Connection, ConnectionPool
 from crossfeed.sources.postgres.ddl.schema_changes import CapturedSchema
 from crossfeed.sources.postgres.reads.backfill import KeyRange
-from crossfeed.sources.postgres.reads.held_snapshots import SnapshotKeeper
+from crossfeed.sources.postgres.reads.held_snapshots import SnapshotPool
 from crossfeed.sources.postgres.reads.snapshot_reader import (
     SnapshotEndedError,
     SnapshotReader,
@@ -43,13 +43,13 @@ class Lookups:
     def __init__(
         self,
         pool: ConnectionPool,
-        keeper: SnapshotKeeper,
+        snapshot_pool: SnapshotPool,
         schema: CapturedSchema,
         generation: int,
         max_page_row_count: int,
     ) -> None:
         self._pool = pool
-        self._keeper = keeper
+        self._snapshot_pool = snapshot_pool
         self._schema = schema
         self._generation = generation
         self._max_page_row_count = max_page_row_count
@@ -96,7 +96,7 @@ class Lookups:
         self, table: TableSchema, position: Position
     ) -> Iterator[tuple[Connection, SnapshotReader | None, Compensation]]:
         """The reader is None if the table was truncated after the snapshot, so that the log has all rows."""
-        history, basis = self._keeper.history, None
+        history, basis = self._snapshot_pool.history, None
         is_captured = set(table.value_names) <= set(self._schema.columns.get(table.name, ()))
         if history and is_captured and position.generation == self._generation:
             basis = history.find_basis(table.name, table.key_names, position.offset)
@@ -122,7 +122,7 @@ class Lookups:
             raise self._build_history_error(position)
 
     def _build_history_error(self, position: Position) -> TransientError:
-        context, cause = self._pool.context, self._keeper.last_error
+        context, cause = self._pool.context, self._snapshot_pool.last_error
         return TransientError(
             f"{context.label}: no snapshot is held for lookups at position {position.text}"
             + (cause and f" ({cause})"),

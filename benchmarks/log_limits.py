@@ -28,7 +28,7 @@ def copy_slot(url: str) -> str:
     """Copy capture's slot for `time_postgres_log`, and return the LSN at the end of the backlog."""
     with psycopg.connect(url, autocommit=True) as connection:
         [(end_lsn, _)] = connection.execute(
-            "SELECT pg_current_wal_flush_lsn()::text, pg_copy_logical_replication_slot(slot_name, 'ceiling') "
+            "SELECT pg_current_wal_flush_lsn()::text, pg_copy_logical_replication_slot(slot_name, 'limit') "
             "FROM pg_replication_slots WHERE slot_type = 'logical'"
         )
     return end_lsn
@@ -48,7 +48,7 @@ def time_postgres_log(url: str, end_lsn: str) -> float:
             url, autocommit=True, replication="database", options="-c wal_sender_timeout=0"
         ) as stream:
             arguments = [stream.info.backend_pid, end_lsn]
-            result = stream.pgconn.exec_(f"START_REPLICATION SLOT ceiling LOGICAL 0/0 ({options})".encode())
+            result = stream.pgconn.exec_(f"START_REPLICATION SLOT limit LOGICAL 0/0 ({options})".encode())
             assert result.status == psycopg.pq.ExecStatus.COPY_BOTH, result.error_message
             byte_count = 0
             while byte_count < _FIRST_BYTE_COUNT and connection.execute(progress_sql, arguments).rowcount:
@@ -60,7 +60,7 @@ def time_postgres_log(url: str, end_lsn: str) -> float:
             stream.close()
         drop_sql = (
             "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots "
-            "WHERE slot_name = 'ceiling' AND NOT active"
+            "WHERE slot_name = 'limit' AND NOT active"
         )
         while not connection.execute(drop_sql).rowcount:
             time.sleep(0.05)
