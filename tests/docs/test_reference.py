@@ -12,6 +12,7 @@ import typer
 from crossfeed.cli.main import app
 from crossfeed.config.loader import list_key_names, load_config
 from crossfeed.model.errors import ConfigError
+from tests.docs.journal_index import INTRODUCTIONS, JOURNAL_DIRECTORY, format_index
 from tests.docs.manual import BLOCK_PATTERN, PAGES, ROOT, fail_if_any, format_location, list_blocks
 
 SOURCE_TYPES = {"erp": "postgres", "tms": "mongodb", "crm": "valkey", "warehouse": "delta"}
@@ -111,8 +112,14 @@ def find_broken_links(page):
 
 
 def test_links_resolve():
-    pages = [*PAGES, *ROOT.glob("journal/*.md")]
+    pages = [*PAGES, *ROOT.glob("journal/**/*.md")]
     fail_if_any(problem for page in pages for problem in find_broken_links(page))
+
+
+@pytest.mark.parametrize("kind", INTRODUCTIONS)
+def test_journal_index_is_current(kind):
+    stored = (JOURNAL_DIRECTORY / kind / "README.md").read_text()
+    assert stored == format_index(kind), "Run `python -m tests.docs.journal_index`."
 
 
 def test_pages_that_the_source_names_exist():

@@ -1,6 +1,6 @@
 # A URL that was edited to another shard's restarted server doubled its rows
 
-Supersedes: mistyped-url-doubles-a-shard.md
+Replaces [mistyped-url-doubles-a-shard.md](mistyped-url-doubles-a-shard.md)
 
 **Problem.** Shards are told apart by locations that a restart changes. If shard 0's server restarted while its capture was paused, its stored locations were
 outdated. Shard 1's URL could then be edited to lead there, provided that shard 1's capture could not query shard 0's URL, and no slot gave it away.

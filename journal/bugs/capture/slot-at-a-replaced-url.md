@@ -1,6 +1,6 @@
 # A replaced URL kept its slot
 
-Supersedes: sec-6-abandoned-slots.md
+Replaces [abandoned-slots.md](abandoned-slots.md)
 
 **Problem.** Only the memory of a running capture knew the previous URL, and it tried the drop once. So a URL that was replaced during a stop, or while its server was down,
 kept a slot that retains WAL without limit under stock settings. So did a dead host that was removed from a URL's list, which is the usual step after a failover.

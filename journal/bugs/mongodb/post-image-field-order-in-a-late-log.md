@@ -1,6 +1,6 @@
 # A post-image gave a `JSON` column an old field order in a late log
 
-Supersedes: mongodb-post-image-field-order.md
+Replaces [post-image-field-order.md](post-image-field-order.md)
 
 A pipeline update logs a moved field like an assigned one, and the server builds the post-image with that field at its old index. Capture already read such documents
 at the position. But in a log older than the snapshot history it kept the post-image, and queued the key in memory. Versions had the wrong text until the queue was read, and for

@@ -1,6 +1,6 @@
 # A restored MongoDB shard could lose a migrated chunk unnoticed
 
-Supersedes: row-35-mongodb-restore-of-one-shard.md
+Replaces [restore-of-one-shard.md](restore-of-one-shard.md)
 
 A migration has no change events, so the count of the last 5 s of events did not cover it. A shard that was restored to a time after the start of that interval
 passed every check, and the view kept the chunk's documents for good. An expected failure showed it. The older entry still has the rest of the proof.

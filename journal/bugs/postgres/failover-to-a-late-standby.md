@@ -1,6 +1,6 @@
 # A failover to a late standby removed served rows
 
-Supersedes: row-41-postgres-failover.md
+Replaces [failover.md](failover.md)
 
 The earlier entry showed that exactness, freshness and durability cannot all hold when a standby is late for over 60 s, and built nothing.
 But most failovers lose only the last moments, and the URL already names the servers that may be promoted. So a part of the log now waits

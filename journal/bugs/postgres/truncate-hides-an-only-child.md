@@ -2,7 +2,7 @@
 
 An only child, an `ANALYZE` and a `TRUNCATE` between two catalog readings leave the same `pg_class` row as the `TRUNCATE` alone. Capture told them
 apart by the statistics' time of the last `ANALYZE`, which PostgreSQL 14 reports late and `track_counts = off` omits. Versions in between
-then lacked the child's rows. This replaces that part of `row-34-transient-partition.md`.
+then lacked the child's rows. This replaces that part of [transient-partition.md](transient-partition.md).
 
 | Option | Result |
 |---|---|

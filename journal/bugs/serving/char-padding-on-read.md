@@ -1,6 +1,6 @@
 # Results and formatting functions lacked the padding of `char(n)`
 
-Supersedes: char-patterns-in-queries.md
+Replaces [char-patterns-in-queries.md](char-patterns-in-queries.md)
 
 A view stores a `char(n)` without padding. The gateway traced the argument of each known reader of padding back to its columns, and padded it there.
 That list was wrong by default: `concat`, `format`, `to_json`, row values, arrays, `COPY` and a plain `SELECT` all see padding.

@@ -1,6 +1,6 @@
 # Equal keys of `ROLLUP` shared one value
 
-Supersedes: query-constant-grouping-key.md
+Replaces [query-constant-grouping-key.md](query-constant-grouping-key.md)
 
 PostgreSQL's parser points every copy of an expression at the first equal key, and the gateway reads the parser's tree. `SELECT 1, 1 ... GROUP BY ROLLUP (1, 2)` thus lacked
 the row `(1, NULL)`. A differential test of six keys and six groupings showed that columns have the fault too, not only constants.

@@ -1,6 +1,6 @@
 # The elements of `unnest` on an unsorted view reached windows and aggregates out of order
 
-Supersedes: query-order-of-set-returning-calls.md
+Replaces [query-order-of-set-returning-calls.md](query-order-of-set-returning-calls.md)
 
 DuckDB turns a lateral call into a join, so 10 of 200 rows had a wrong `row_number()`. Sorting by the ordinality alone interleaves the calls of
 different rows. So does sorting by the input's values first, if two rows are equal.

@@ -1,6 +1,6 @@
 # An empty etcd or an unmounted volume started a second pipeline
 
-Supersedes: unmounted-volume-starts-a-second-pipeline.md
+Replaces [unmounted-volume-starts-a-second-pipeline.md](unmounted-volume-starts-a-second-pipeline.md)
 
 **Problem:** Both look like a first start. Any restarted node created a pipeline and read every source again, while the first one's slot retained WAL.
 

@@ -1,7 +1,7 @@
 # Restored metadata took readers back
 
-Supersedes: metadata-log-rollback.md
-Supersedes: restored-etcd-and-copied-pipelines.md
+Replaces [metadata-log-rollback.md](metadata-log-rollback.md)
+Supersedes: [restored-etcd-and-copied-pipelines.md](restored-etcd-and-copied-pipelines.md)
 
 **Problem:** After etcd was restored from a backup, restarted gateways served version 11 after 41, in the same generation. Running nodes kept
 newer cached records and were fenced in a loop. A damaged or missing `metadata.sqlite3-wal` did the same on one machine. Epochs, writer numbers and

@@ -1,6 +1,6 @@
 # Capture counted for `min-replicas-to-write`
 
-Supersedes: sec-5-valkey-min-replicas.md
+Replaces [min-replicas.md](min-replicas.md)
 
 ## Problem
 

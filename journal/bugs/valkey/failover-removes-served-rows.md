@@ -1,6 +1,6 @@
 # A Valkey failover removed served rows
 
-Supersedes: row-41-valkey-failover-loses-writes.md
+Replaces [failover-loses-writes.md](failover-loses-writes.md)
 
 ## Problem
 

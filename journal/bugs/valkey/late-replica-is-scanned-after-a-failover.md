@@ -1,6 +1,6 @@
 # A late Valkey replica was scanned after a failover
 
-Supersedes: valkey-late-replica-after-a-failover.md
+Replaces [late-replica-after-a-failover.md](late-replica-after-a-failover.md)
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # `verify` accepted a wrong keyless count that concurrent writes could explain
 
-Supersedes: verify-of-keyless-counts.md
+Replaces [verify-of-keyless-counts.md](verify-of-keyless-counts.md)
 
 A read had no position in the log, so any difference within the logged inserts and deletes was dropped. A count that was wrong by exactly those writes did not even differ.
 

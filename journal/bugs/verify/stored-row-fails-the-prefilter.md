@@ -1,6 +1,6 @@
 # `verify` skipped a stored row that fails the pre-filter
 
-Supersedes: verify-of-filtered-rows.md
+Replaces [verify-of-filtered-rows.md](verify-of-filtered-rows.md)
 
 The source is read with the mirror's predicate, so a wrong value in such a row went unreported, and a partial update could later bring it into the view.
 

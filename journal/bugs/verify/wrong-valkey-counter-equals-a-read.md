@@ -1,6 +1,6 @@
 # `verify` accepted a wrong Valkey counter that equaled one read
 
-Supersedes: verify-accepts-wrong-rows.md
+Replaces [verify-accepts-wrong-rows.md](verify-accepts-wrong-rows.md)
 
 Only keys that differed at the first read were replayed. A counter that was too high by exactly its increments until that read passed. An expected failure showed it.
 

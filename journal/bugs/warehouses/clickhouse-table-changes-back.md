@@ -1,6 +1,6 @@
 # A ClickHouse table that changed back hid its change from a poll
 
-Supersedes: clickhouse-table-changes-back.md
+Replaces [clickhouse-table-changes-back-first-attempt.md](clickhouse-table-changes-back-first-attempt.md)
 
 **Problem:** A writer cleared a flag in one table, reloaded another, and set the flag again. 4 of 41 `fresh` versions joined the set flag with the
 half-loaded table. The proof that states had coexisted took equal rows in two reads to mean no change in between. No number of repeated reads repairs

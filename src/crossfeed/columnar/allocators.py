@@ -12,7 +12,8 @@ _RELEASE_INTERVAL = 10.0
 def start_releasing_free_memory() -> None:
     """Return freed memory to the kernel periodically, so that the page cache can use it for arenas.
 
-    Otherwise the allocators keep about 300 MB after one large step (journal/worker-state.md).
+    Otherwise the allocators keep about 300 MB after one large step
+    (journal/decisions/engine/worker-state.md).
     """
 
     def release_periodically() -> None:

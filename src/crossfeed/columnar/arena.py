@@ -145,7 +145,8 @@ class Arena:
     ) -> None:
         """If a sample of `keys` is not in memory, read the byte ranges of all of them concurrently.
 
-        Page faults would read them one at a time, which is about 40 times slower (journal/worker-state.md).
+        Page faults would read them one at a time, which is about 40 times slower
+        (journal/decisions/engine/worker-state.md).
         """
         if not self._mapping:
             return

@@ -115,7 +115,7 @@ class ClusterConfig(Section):
         shrink_delay_seconds: How long lost workers are awaited before views are split into fewer ranges.
         version_interval_seconds: The shortest time between two versions of a view.
         hot_key_rows: The rows from which those of one join key are spread over all workers, where a table is
-            partitioned by that key (journal/hot-keys.md).
+            partitioned by that key (journal/decisions/engine/hot-keys.md).
     """
 
     secret: SecretStr | None = None
@@ -154,7 +154,8 @@ class ClusterConfig(Section):
 class ViewConfig(Section):
     sql: str
     # An export lets Spark, Trino or Polars read the view without a gateway. It is off because it stores the
-    # view a second time. Turn it on for scans that are too large for gateways (journal/delta-export.md).
+    # view a second time. Turn it on for scans that are too large for gateways
+    # (journal/decisions/export/delta-export.md).
     export: ExportConfig | None = None
 
 

@@ -67,7 +67,7 @@ class PostgresConfig(BaseSourceConfig):
         filter_publication: Has the server omit unused columns and, where it can, unneeded rows from the log.
             That saves half or more of the bytes between the server and capture. It is off because it blocks
             migrations of used columns, and makes writes fail after a change of the replica identity. Turn it
-            on if capture cannot run in the source's network (journal/postgres-log-filters.md).
+            on if capture cannot run in the source's network (journal/decisions/postgres/log-filters.md).
         capture_is_local: Capture runs in the server's network, so the bytes between the two are not billed.
         catch_up_parallelism: The server processes that may decode a backlog at once. 0 always streams.
         allow_partitions_without_primary_key: Accepts a partitioned table whose only key is REPLICA IDENTITY

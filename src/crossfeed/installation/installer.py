@@ -21,5 +21,6 @@ async def install_package(match_spec: str, prefix: Path) -> None:
 
 if __name__ == "__main__":
     asyncio.run(install_package(sys.argv[1], Path(sys.argv[2])))
-    # Skips interpreter finalization, during which py-rattler can abort (journal/test-servers.md).
+    # Skips interpreter finalization, during which py-rattler can abort
+    # (journal/decisions/testing/test-servers.md).
     os._exit(0)

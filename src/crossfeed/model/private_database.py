@@ -1,8 +1,9 @@
 """Opens every DuckDB database, with settings under which no known fault of DuckDB 2.0.1 is reachable.
 
 Views are evaluated with no optimizer pass, and the results that check them with only the passes that joins
-need. So a fault in a pass cannot make both wrong in the same way. journal/duckdb-faults.md has each fault and
-the cost of avoiding it. Enable a pass again when tests/serving/test_duckdb_faults.py passes with it.
+need. So a fault in a pass cannot make both wrong in the same way. journal/decisions/planner/duckdb-faults.md
+has each fault and the cost of avoiding it. Enable a pass again when tests/serving/test_duckdb_faults.py
+passes with it.
 """
 
 from enum import Enum, auto
@@ -81,7 +82,8 @@ def open_database(
 
 def open_private_database(**settings: bool | int | str) -> duckdb.DuckDBPyConnection:
     """Open an empty database for parsing SQL and evaluating expressions. It starts no thread."""
-    # By default, every database starts four I/O threads per core (journal/end-to-end-throughput.md).
+    # By default, every database starts four I/O threads per core
+    # (journal/decisions/cluster/end-to-end-throughput.md).
     return open_database(Optimizer.NONE, ":memory:", **{"threads": 1, "async_threads": 0, **settings})
 
 

@@ -1,4 +1,6 @@
-"""The cost of each access path of one mirror, and the choice among them. See journal/access-paths.md.
+"""The cost of each access path of one mirror, and the choice among them.
+
+See journal/decisions/planner/access-paths.md.
 
 Costs are dollars: traffic in both directions, plus the source's CPU time.
 The log is left out, since every path reads it.

@@ -119,7 +119,7 @@ class _TimeSlices:
     """Starts a thread's work once its predecessor's has ended, or has run for `_TIME_SLICE_SECONDS`.
 
     Arrow and NumPy release the GIL in nearly every call, so short concurrent queries would hand it over
-    hundreds of times each (journal/query-overhead.md).
+    hundreds of times each (journal/decisions/serving/query-overhead.md).
     """
 
     def __init__(self) -> None:

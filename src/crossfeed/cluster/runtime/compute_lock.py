@@ -1,7 +1,8 @@
 """Lets the views of one worker or reader compute one after another.
 
 Arrow and NumPy release the GIL in nearly every call, so threads that compute at the same time hand it over
-thousands of times a second. That costs more than their work when steps are small (journal/control-plane.md).
+thousands of times a second. That costs more than their work when steps are small
+(journal/decisions/cluster/control-plane.md).
 """
 
 import asyncio

@@ -11,7 +11,7 @@ also sends it a *witness*: a copy of one row with the key from before the step, 
 
 All ranges get the same `HotKeys` with a step. A deleted row is routed by the keys before the step, and an
 inserted row by those after it. The unchanged rows of a key that is in only one of the two sets then move, as
-a delete and an insert. Which keys are hot affects only the balance (journal/hot-keys.md).
+a delete and an insert. Which keys are hot affects only the balance (journal/decisions/engine/hot-keys.md).
 """
 
 from collections.abc import Collection, Generator, Iterator, Mapping

@@ -3,7 +3,7 @@
 Ranges form groups of consecutive indexes. A row first goes to a member of its owner's group, and then to its
 owner. With `n` ranges in `sqrt(n)` groups, each sends about `2 * sqrt(n)` messages instead of `n`. Every hop
 concatenates the tables of one channel, so the number of tables falls as much. A small cluster is one group,
-and needs only the second hop (journal/exchange.md).
+and needs only the second hop (journal/decisions/engine/exchange.md).
 
 In a small step, messages cost more than rows. Its rows are *relayed* by the first member of each group, so
 all other ranges send one message and receive one.

@@ -1,8 +1,9 @@
 """Finishes a query in Arrow if it only selects, merges, sorts and limits the few rows of one scan.
 
-DuckDB needs about 5 ms to register a table and run such a query (journal/query-overhead.md). Only what both
-evaluate alike is accepted: columns, casts of exact numbers that lose nothing, the functions of `model.exact`,
-groups of types other than floating point, and finite doubles. After any failure, DuckDB runs the query.
+DuckDB needs about 5 ms to register a table and run such a query
+(journal/decisions/serving/query-overhead.md). Only what both evaluate alike is accepted: columns, casts of
+exact numbers that lose nothing, the functions of `model.exact`, groups of types other than floating point,
+and finite doubles. After any failure, DuckDB runs the query.
 """
 
 import functools

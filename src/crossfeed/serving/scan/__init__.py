@@ -1,1 +1,1 @@
-"""Filters, groups and aggregates one version of a view (journal/scan-kernel.md)."""
+"""Filters, groups and aggregates one version of a view (journal/decisions/serving/scan-kernel.md)."""

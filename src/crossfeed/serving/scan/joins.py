@@ -3,7 +3,8 @@
 The planner promises that a row without such a match has no effect on the query, whatever rows the tables
 have. So each reduction preserves the result, in any order and any number of times, and any can be omitted.
 Estimates only choose among them. A scan that has been reduced can then reduce its other neighbors, so a
-condition on a small table reaches every table of a join before DuckDB sees a row (journal/scan-planning.md).
+condition on a small table reaches every table of a join before DuckDB sees a row
+(journal/decisions/serving/scan-planning.md).
 """
 
 from collections.abc import Callable

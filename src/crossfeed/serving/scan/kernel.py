@@ -1,4 +1,6 @@
-"""The scan kernel: an interpreter of vector instructions over blocks of words (journal/scan-kernel.md).
+"""The scan kernel: an interpreter of vector instructions over blocks of words.
+
+See journal/decisions/serving/scan-kernel.md.
 
 A register holds one word for each *selected* row of the block. Rows that are deleted or have failed a filter
 stay selected, with a cleared mask, so that loops have no branches. Once many are, the selection is compacted,

@@ -1,1 +1,4 @@
-"""Views that are sharded over query nodes, and gateways that hold no rows (journal/sharded-serving.md)."""
+"""Views that are sharded over query nodes, and gateways that hold no rows.
+
+See journal/decisions/serving/sharded-serving.md.
+"""

@@ -2,7 +2,8 @@
 
 The files are not memory-mapped, because the operating system could then drop a page and read it again
 unchecked. An array enters memory in one place, where its checksum is verified, so a scan of resident arrays
-verifies nothing (journal/serving-store.md). A scan that holds an array keeps it valid through an eviction.
+verifies nothing (journal/decisions/serving/serving-store.md). A scan that holds an array keeps it valid
+through an eviction.
 """
 
 import secrets

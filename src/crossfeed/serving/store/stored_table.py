@@ -1,4 +1,7 @@
-"""One build of a view in a node's memory: its fact rows and its dimensions (journal/serving-store.md)."""
+"""One build of a view in a node's memory: its fact rows and its dimensions.
+
+See journal/decisions/serving/serving-store.md.
+"""
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass

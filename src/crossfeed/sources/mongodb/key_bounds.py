@@ -1,7 +1,8 @@
 """Upper bounds of looked-up columns, so that no query seeks past the last index entry of its snapshot.
 
 Such a seek steps over every entry that was inserted after the snapshot. New keys are usually the highest, so
-with a late log nearly every lookup would take seconds of the server's time (journal/mongodb-lookups.md).
+with a late log nearly every lookup would take seconds of the server's time
+(journal/decisions/mongodb/lookups.md).
 
 A value at a position either existed at an earlier one, or the log has written it since. So the maximum is
 read once, and then raised by the log. That needs every insert, so a table with a predicate has no bounds.

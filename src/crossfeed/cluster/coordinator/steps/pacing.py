@@ -1,8 +1,8 @@
 """How the views of one coordinator take turns.
 
 A version has a fixed cost in every worker and reader. If all busy views ran at once, each would finish only
-with the last, and its data would be that old (journal/versions.md). So few run at a time, in FIFO order, and
-each chooses its positions when its turn begins.
+with the last, and its data would be that old (journal/decisions/cluster/versions.md). So few run at a time,
+in FIFO order, and each chooses its positions when its turn begins.
 """
 
 import asyncio

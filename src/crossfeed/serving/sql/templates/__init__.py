@@ -1,1 +1,4 @@
-"""Gives each call of a PostgreSQL function its exact result in DuckDB (journal/function-templates.md)."""
+"""Gives each call of a PostgreSQL function its exact result in DuckDB.
+
+See journal/decisions/serving/function-templates.md.
+"""

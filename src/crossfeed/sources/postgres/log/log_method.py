@@ -2,7 +2,7 @@
 
 from crossfeed.config.sources import PostgresConfig
 
-# For one change (journal/postgres-log-reading.md).
+# For one change (journal/decisions/postgres/log-reading.md).
 _SAVED_GB = 190e-9
 _EXTRA_SERVER_SECONDS = 5e-6
 _COST_PER_SERVER_SECOND = 0.10 / 3600

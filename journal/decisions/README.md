@@ -1,0 +1,125 @@
+# Design decisions
+
+Each has the problem, the options, their figures and the choice.
+
+## capture
+
+- [Backfill and the segment log](capture/backfill.md)
+- [Capture: rate, CPU time and traffic](capture/capture-speed.md)
+- [Finding the rows that differ from a source](capture/checksum-diff.md)
+- [Tables without a key](capture/keyless-tables.md)
+- [One transaction of 10M rows](capture/large-transactions.md)
+- [Bad values, bad keys and gaps stay local](capture/local-source-errors.md)
+- [Query limits and metering](capture/query-limits.md)
+- [Repair: in place, as one version](capture/repair.md)
+- [Show the last repair instead of refusing a copy of a source](capture/show-the-last-repair.md)
+- [Stock server settings](capture/stock-settings.md)
+
+## cluster
+
+- [The control plane at hundreds of nodes](cluster/control-plane.md)
+- [One copy of the definitions, and metadata of any size](cluster/definitions.md)
+- [Throughput from the sources to a SQL client](cluster/end-to-end-throughput.md)
+- [Slow nodes](cluster/slow-nodes.md)
+- [Tail latency](cluster/tail-latency.md)
+- [Takeovers, catch-up and restarts](cluster/takeovers.md)
+- [The fixed cost of a version](cluster/versions.md)
+- [Building a view from other views' mirrors](cluster/view-rebuild.md)
+
+## engine
+
+- [The join engine](engine/delta-join.md)
+- [Errors as values in the engine](engine/error-cells.md)
+- [The exchange between workers](engine/exchange.md)
+- [Fan-outs](engine/fan-out.md)
+- [Changes per CPU-second, against Flink](engine/flink-comparison.md)
+- [Hot keys](engine/hot-keys.md)
+- [Late-bound dimensions](engine/late-binding.md)
+- [The engine as a graph of operators](engine/operator-graph.md)
+- [Aggregates, subqueries and other operators](engine/operators.md)
+- [Worker state that need not fit in memory](engine/worker-state.md)
+
+## export
+
+- [Publishing a view as a Delta Lake table](export/delta-export.md)
+
+## mongodb
+
+- [MongoDB: draining a backlog faster than one cursor](mongodb/backlog.md)
+- [MongoDB: what the change stream sends, and how it is decoded](mongodb/change-stream.md)
+- [MongoDB: `_id` as a key, and chunks](mongodb/keys.md)
+- [MongoDB: lookups and predicates over loosely typed fields](mongodb/lookups.md)
+- [MongoDB: positions, heartbeat and log identity](mongodb/positions.md)
+- [MongoDB: sharded clusters](mongodb/sharded-clusters.md)
+
+## operations
+
+- [Monitoring and the operator's commands](operations/monitoring.md)
+- [A new user's first view](operations/new-user-trial.md)
+
+## planner
+
+- [Access paths: partial mirrors and their cost model](planner/access-paths.md)
+- [DuckDB's wrong results](planner/duckdb-faults.md)
+- [Planner: expressions that can fail](planner/planner-fallible-expressions.md)
+- [Planner: which parser](planner/planner-parser.md)
+- [Planner: where each join input goes](planner/planner-placement.md)
+- [Source columns that DuckDB has no type for](planner/source-types.md)
+
+## postgres
+
+- [PostgreSQL: detecting DDL without event triggers](postgres/ddl-detection.md)
+- [PostgreSQL: one compiled decoder for the log and backfill](postgres/decoding.md)
+- [An optional event trigger unpublishes a table that loses its key](postgres/event-trigger-for-removed-keys.md)
+- [PostgreSQL: filtering the log](postgres/log-filters.md)
+- [Reading PostgreSQL's log: catch-up, egress and large transactions](postgres/log-reading.md)
+- [PostgreSQL: lookups as of a position](postgres/lookups.md)
+- [PostgreSQL: key updates with unchanged TOAST values during backfill](postgres/moved-rows.md)
+- [PostgreSQL: partitions that leave or join a table](postgres/partitions.md)
+
+## serving
+
+- [Function templates](serving/function-templates.md)
+- [Applying versions in the gateway](serving/gateway-apply.md)
+- [The gateway's protocol layer](serving/gateway-protocol.md)
+- [Distinct counts, quantiles and very many groups](serving/large-aggregates.md)
+- [A PostgreSQL without rows in each gateway](serving/private-postgres.md)
+- [A query's fixed cost, and heavy users](serving/query-overhead.md)
+- [Translating PostgreSQL's queries for DuckDB](serving/query-translation.md)
+- [The scan kernel](serving/scan-kernel.md)
+- [Planning a query's scans](serving/scan-planning.md)
+- [Prototypes for cheaper serving](serving/serving-prototypes.md)
+- [The serving store](serving/serving-store.md)
+- [Sharded serving](serving/sharded-serving.md)
+
+## storage
+
+- [Checksums of local files](storage/local-checksums.md)
+- [Stored layers, manifests and takeover](storage/storage.md)
+
+## testing
+
+- [Audit of the promises](testing/audit.md)
+- [Baseline](testing/baseline.md)
+- [What the correctness fixes cost](testing/cost-of-correctness-fixes.md)
+- [The fault matrix after the correctness fixes](testing/fault-matrix.md)
+- [The history checker](testing/history-checker.md)
+- [The load generator](testing/load-generator.md)
+- [The test bed for many machines](testing/many-machine-test-bed.md)
+- [The oracle](testing/oracle.md)
+- [One scenario runner](testing/scenario-runner.md)
+- [Faults on separate machines](testing/separate-machines.md)
+- [Intermittent test failures](testing/test-reliability.md)
+- [Test servers and the fault proxy](testing/test-servers.md)
+
+## valkey
+
+- [Valkey: checkpoints while keys must be read again](valkey/checkpoint-liveness.md)
+- [Valkey under Sentinel and in cluster mode](valkey/cluster.md)
+- [Valkey: a copy of the keys inside the connector](valkey/key-copy.md)
+- [Valkey: the scan's bytes and time](valkey/scan.md)
+
+## warehouses
+
+- [ClickHouse: an exact log from checksum polls](warehouses/clickhouse-checksum-diff.md)
+- [Delta Lake: own file reader, and key checks without state](warehouses/delta-feed-reader.md)
