@@ -4,7 +4,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 
 ## capture
 
-- [SEC-6: slots that nothing released](capture/abandoned-slots.md) *(superseded)*
+- [SEC-6: slots that nothing released](capture/abandoned-slots.md) *(superseded in part)*
 - [A URL that was edited to another shard's restarted server doubled its rows](capture/edited-url-of-a-restarted-shard.md)
 - [ROW-29: the keys 0.0 and -0.0 were one row](capture/float-key-signed-zero.md)
 - [Leads in the connectors and the export that showed no bug](capture/leads-stores.md)
@@ -76,12 +76,12 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A forward step of the exporter's clock deleted versions early](export/clock-shortens-retention.md)
 - [After a clock that was ahead, an export deleted no files](export/clock-stops-collection.md)
 - [A copy of a pipeline deleted a file that the original then committed](export/copy-deleted-uncommitted-files.md)
-- [A corrupt `_last_checkpoint` stops all exports (open)](export/corrupt-checkpoint-pointer.md)
+- [A corrupt `_last_checkpoint` stops all exports](export/corrupt-checkpoint-pointer.md) *(superseded)*
 - [An export never resumed after it had found a corrupt file, or lost its state object](export/corrupt-file.md)
 - [The export lagged for as long as one MinIO node was paused](export/during-a-minio-pause.md)
 - [A struct without fields stopped an export](export/empty-struct.md)
 - [An exporter without the object store kept its lease](export/exporter-keeps-lease-without-store.md)
-- [An export's own files stopped it for good](export/leftover-files.md)
+- [An export's own files stopped it for good](export/leftover-files.md) *(superseded in part)*
 - [An exported table that had lost a file stayed unreadable](export/loses-a-file.md)
 - [A lost commit file silently took an export's readers back](export/lost-log-files.md)
 - [The export wrote times in Arrow's text form](export/time-text.md)
@@ -98,9 +98,9 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [LIMIT-2: a pushed condition replaced a lookup's keys](mongodb/lookup-filter.md)
 - [STOP-8 and LIMIT-7: a document that had no snapshot stopped its source](mongodb/no-snapshot-at-position.md)
 - [A post-image gave a `JSON` column an old field order in a late log](mongodb/post-image-field-order-in-a-late-log.md)
-- [A post-image can have another field order than its document (fixed within the server's history)](mongodb/post-image-field-order.md) *(superseded)*
+- [A post-image can have another field order than its document (fixed within the server's history)](mongodb/post-image-field-order.md) *(superseded in part)*
 - [After `removeShard`, each commit took 10 s to appear](mongodb/removed-shard.md)
-- [ROW-35: the restore of one MongoDB shard could go unnoticed](mongodb/restore-of-one-shard.md) *(superseded)*
+- [ROW-35: the restore of one MongoDB shard could go unnoticed](mongodb/restore-of-one-shard.md) *(superseded in part)*
 - [A restored MongoDB shard could lose a migrated chunk unnoticed](mongodb/restored-shard-loses-migrated-chunk.md)
 - [A session on a sharded MongoDB started by reading up to 300 s of the oplog again](mongodb/session-start-rereads-oplog.md)
 - [A stuck two-phase commit in another database holds a sharded source (open)](mongodb/stuck-two-phase-commit.md)
@@ -156,7 +156,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A join on `tenant_id` alone ran first, and stored a product](planner/join-on-partial-key.md)
 - [`->` with a wildcard path was refused](planner/json-arrow-wildcard.md)
 - [Conversions of JSON changed numbers](planner/json-conversions.md)
-- [A JSON key from a column was refused as a computed constant](planner/json-key-from-a-column.md)
+- [A JSON key from a column was refused as a computed constant](planner/json-key-from-a-column.md) *(superseded in part)*
 - [A lambda that returns a plain `numeric` column was refused](planner/lambda-returns-numeric.md)
 - [A search of a map compared a `citext` by its bytes](planner/map-search-ignores-source-type.md)
 - [A subquery could not name an outer table that is called like its own column](planner/outer-table-named-like-inner-column.md)
@@ -249,7 +249,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ANS-20: a stopped view reported an age of decades](serving/age-of-stopped-view.md)
 - [ANS-3: the retry of a canceled FETCH skipped rows](serving/canceled-fetch.md)
 - [Results and formatting functions lacked the padding of `char(n)`](serving/char-padding-on-read.md)
-- [Patterns in queries did not see the padding of `char(n)`](serving/char-patterns-in-queries.md) *(superseded)*
+- [Patterns in queries did not see the padding of `char(n)`](serving/char-patterns-in-queries.md) *(superseded in part)*
 - [A client's file error restarted the gateway's PostgreSQL](serving/client-file-error-restarts-postgres.md)
 - [The text 'today' became a date](serving/clock-word-as-text.md)
 - [ANS-24: a computed `now` had the statement's time](serving/computed-clock-word.md)
@@ -299,11 +299,11 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [STOP-30: a query's thread at low priority stalled the gateway](serving/priority-inversion.md)
 - [ANS-10: a flipped bit in the gateway's PostgreSQL changed answers](serving/private-postgres-checksums.md)
 - [STOP-13: queries failed at the swap of an edit](serving/queries-fail-at-swap.md)
-- [A constant that equals a key of `ROLLUP` became NULL](serving/query-constant-grouping-key.md) *(superseded)*
+- [A constant that equals a key of `ROLLUP` became NULL](serving/query-constant-grouping-key.md) *(superseded in part)*
 - [`string_agg(DISTINCT ...)` failed for an argument that can fail](serving/query-distinct-aggregate-of-a-fallible-argument.md)
 - [`mode()` of `greatest` or `least` of constants fails](serving/query-mode-of-constants.md)
 - [DISTINCT ON and windows lost a sorted subquery's order](serving/query-order-in-windows-and-distinct-on.md)
-- [ORDER BY and LIMIT shuffled the rows of a set-returning call](serving/query-order-of-set-returning-calls.md) *(superseded)*
+- [ORDER BY and LIMIT shuffled the rows of a set-returning call](serving/query-order-of-set-returning-calls.md) *(superseded in part)*
 - [GROUP BY and DISTINCT lost a sorted subquery's order](serving/query-order-through-groups.md)
 - [A pattern on `lag` of a `char(n)` with a default was refused](serving/query-padding-of-lag-default.md)
 - [A `RANGE` bound overflowed its key's integer type](serving/query-range-bound-overflow.md)
@@ -341,7 +341,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A lost object that only capture or a gateway met was never recovered](storage/lost-layer-outside-the-workers.md)
 - [An empty etcd or an unmounted volume started a second pipeline](storage/lost-pipeline-is-not-a-first-start.md)
 - [A flipped bit in the metadata file changed a stored plan](storage/metadata-file-without-checksums.md)
-- [A flipped bit in the metadata file's log rolled the pipeline back](storage/metadata-log-rollback.md) *(superseded)*
+- [A flipped bit in the metadata file's log rolled the pipeline back](storage/metadata-log-rollback.md) *(superseded in part)*
 - [Nodes that outlived the loss of etcd broke the next pipeline](storage/nodes-outlive-the-loss-of-etcd.md)
 - [A local object with a bad sector never counted as lost](storage/object-with-an-io-error.md)
 - [A paused process holds the metadata file's write lock (open)](storage/paused-writer-of-the-metadata-file.md)
@@ -377,7 +377,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A late Valkey replica reverted rows after a failover that had lost nothing](valkey/late-replica-after-a-failover.md) *(superseded)*
 - [A late Valkey replica was scanned after a failover](valkey/late-replica-is-scanned-after-a-failover.md)
 - [A Valkey migration could split a transaction](valkey/migration-splits-transaction.md)
-- [SEC-5: capture counted for `min-replicas-to-write`](valkey/min-replicas.md) *(superseded)*
+- [SEC-5: capture counted for `min-replicas-to-write`](valkey/min-replicas.md) *(superseded in part)*
 - [ROW-39: a module's command could change a key unseen](valkey/module-commands.md)
 - [The fix of ROW-29 left a stored key `-0.0` for good](valkey/negative-zero-upgrade.md)
 - [A reloaded view came from capture's copy of Valkey](valkey/reload-read-own-copy.md)
@@ -401,7 +401,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [`verify --repair` waited without bound for an unreachable source](verify/repair-waits-for-an-unreachable-source.md)
 - [`verify` skipped a stored row that fails the pre-filter](verify/stored-row-fails-the-prefilter.md)
 - [`verify` chose other rows among ties](verify/ties-in-verify.md)
-- [`verify` accepted two kinds of wrong row](verify/verify-accepts-wrong-rows.md) *(superseded)*
+- [`verify` accepted two kinds of wrong row](verify/verify-accepts-wrong-rows.md) *(superseded in part)*
 - [`verify` failed after DDL on a column that the view does not use](verify/verify-after-unused-column-ddl.md)
 - [A second `verify` during a repair said that the view had no published version](verify/verify-during-a-rebuild.md)
 - [ANS-21, ANS-22 and STOP-36: `verify` rejected correct views](verify/verify-of-correct-views.md)

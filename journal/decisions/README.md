@@ -11,7 +11,7 @@ Each has the problem, the options, their figures and the choice.
 - [One transaction of 10M rows](capture/large-transactions.md)
 - [Bad values, bad keys and gaps stay local](capture/local-source-errors.md)
 - [Query limits and metering](capture/query-limits.md)
-- [Repair: in place, as one version](capture/repair.md)
+- [Repair: in place, as one version](capture/repair.md) *(superseded in part)*
 - [Show the last repair instead of refusing a copy of a source](capture/show-the-last-repair.md)
 - [Stock server settings](capture/stock-settings.md)
 
@@ -24,20 +24,20 @@ Each has the problem, the options, their figures and the choice.
 - [Tail latency](cluster/tail-latency.md)
 - [Takeovers, catch-up and restarts](cluster/takeovers.md)
 - [The fixed cost of a version](cluster/versions.md)
-- [Building a view from other views' mirrors](cluster/view-rebuild.md)
+- [Building a view from other views' mirrors](cluster/view-rebuild.md) *(superseded in part)*
 
 ## engine
 
-- [The join engine](engine/delta-join.md)
+- [The join engine](engine/delta-join.md) *(superseded in part)*
 - [Errors as values in the engine](engine/error-cells.md)
 - [The exchange between workers](engine/exchange.md)
-- [Fan-outs](engine/fan-out.md)
+- [Fan-outs](engine/fan-out.md) *(superseded)*
 - [Changes per CPU-second, against Flink](engine/flink-comparison.md)
 - [Hot keys](engine/hot-keys.md)
 - [Late-bound dimensions](engine/late-binding.md)
 - [The engine as a graph of operators](engine/operator-graph.md)
 - [Aggregates, subqueries and other operators](engine/operators.md)
-- [Worker state that need not fit in memory](engine/worker-state.md)
+- [Worker state that need not fit in memory](engine/worker-state.md) *(superseded in part)*
 
 ## export
 
@@ -68,7 +68,7 @@ Each has the problem, the options, their figures and the choice.
 
 ## postgres
 
-- [PostgreSQL: detecting DDL without event triggers](postgres/ddl-detection.md)
+- [PostgreSQL: detecting DDL without event triggers](postgres/ddl-detection.md) *(superseded in part)*
 - [PostgreSQL: one compiled decoder for the log and backfill](postgres/decoding.md)
 - [An optional event trigger unpublishes a table that loses its key](postgres/event-trigger-for-removed-keys.md)
 - [PostgreSQL: filtering the log](postgres/log-filters.md)
@@ -80,8 +80,8 @@ Each has the problem, the options, their figures and the choice.
 ## serving
 
 - [Function templates](serving/function-templates.md)
-- [Applying versions in the gateway](serving/gateway-apply.md)
-- [The gateway's protocol layer](serving/gateway-protocol.md)
+- [Applying versions in the gateway](serving/gateway-apply.md) *(superseded)*
+- [The gateway's protocol layer](serving/gateway-protocol.md) *(superseded in part)*
 - [Distinct counts, quantiles and very many groups](serving/large-aggregates.md)
 - [A PostgreSQL without rows in each gateway](serving/private-postgres.md)
 - [A query's fixed cost, and heavy users](serving/query-overhead.md)
@@ -90,7 +90,7 @@ Each has the problem, the options, their figures and the choice.
 - [Planning a query's scans](serving/scan-planning.md)
 - [Prototypes for cheaper serving](serving/serving-prototypes.md)
 - [The serving store](serving/serving-store.md)
-- [Sharded serving](serving/sharded-serving.md)
+- [Sharded serving](serving/sharded-serving.md) *(superseded in part)*
 
 ## storage
 
@@ -103,7 +103,7 @@ Each has the problem, the options, their figures and the choice.
 - [Baseline](testing/baseline.md)
 - [What the correctness fixes cost](testing/cost-of-correctness-fixes.md)
 - [The fault matrix after the correctness fixes](testing/fault-matrix.md)
-- [The history checker](testing/history-checker.md)
+- [The history checker](testing/history-checker.md) *(superseded in part)*
 - [The load generator](testing/load-generator.md)
 - [The test bed for many machines](testing/many-machine-test-bed.md)
 - [The oracle](testing/oracle.md)

@@ -1,1 +1,3 @@
 """Joined analytics tables, kept fresh across databases from their change logs."""
+
+__version__ = "0.4.0"

@@ -1,6 +1,6 @@
 # SEC-6: slots that nothing released
 
-> Superseded by [A replaced URL kept its slot](slot-at-a-replaced-url.md).
+> Superseded in part by [A replaced URL kept its slot](slot-at-a-replaced-url.md).
 
 Known from the manual, apart from the removed shard. Each case retained WAL until an operator noticed.
 

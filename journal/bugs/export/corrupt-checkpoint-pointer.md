@@ -1,4 +1,6 @@
-# A corrupt `_last_checkpoint` stops all exports (open)
+# A corrupt `_last_checkpoint` stops all exports
+
+> Superseded by [A lost commit file silently took an export's readers back](lost-log-files.md).
 
 **Found by:** the independent tester of commands, in two of two runs.
 

@@ -1,5 +1,7 @@
 # An export's own files stopped it for good
 
+> Superseded in part by [A copy of a pipeline deleted a file that the original then committed](copy-deleted-uncommitted-files.md).
+
 **Found by:** the independent tester of the stores and the export.
 
 | Symptom | Cause | Fix |

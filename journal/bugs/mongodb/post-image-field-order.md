@@ -1,6 +1,6 @@
 # A post-image can have another field order than its document (fixed within the server's history)
 
-> Superseded by [A post-image gave a `JSON` column an old field order in a late log](post-image-field-order-in-a-late-log.md).
+> Superseded in part by [A post-image gave a `JSON` column an old field order in a late log](post-image-field-order-in-a-late-log.md).
 
 The developer found it with the tester's `fuzz_update_operators.py`, at the seed 9105 with `prefilter`. A pipeline update moved a field to the end of an embedded document.
 The `JSON` column had the right names and values, in the old order.

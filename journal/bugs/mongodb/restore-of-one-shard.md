@@ -1,6 +1,6 @@
 # ROW-35: the restore of one MongoDB shard could go unnoticed
 
-> Superseded by [A restored MongoDB shard could lose a migrated chunk unnoticed](restored-shard-loses-migrated-chunk.md).
+> Superseded in part by [A restored MongoDB shard could lose a migrated chunk unnoticed](restored-shard-loses-migrated-chunk.md).
 
 The author of the list of promises found it in the manual. Capture proved a history by its last event, and a restored shard that did not have that event
 passed.

@@ -1,5 +1,7 @@
 # A JSON key from a column was refused as a computed constant
 
+> Superseded in part by [A JSON path that DuckDB folds passed the depth guard](../serving/folded-json-path.md).
+
 **Found by:** the independent tester of the serving fixes. A regression of SEC-2's guard.
 
 **Symptom:** In DuckDB's dialect, `doc->>key` failed with 0A000 if any select list of the query had an alias `key` that read no column, as `unnest([...])` does.

@@ -1,6 +1,6 @@
 # Patterns in queries did not see the padding of `char(n)`
 
-> Superseded by [Results and formatting functions lacked the padding of `char(n)`](char-padding-on-read.md).
+> Superseded in part by [Results and formatting functions lacked the padding of `char(n)`](char-padding-on-read.md).
 
 **Found by:** the independent tester of queries.
 

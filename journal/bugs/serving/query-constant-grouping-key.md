@@ -1,6 +1,6 @@
 # A constant that equals a key of `ROLLUP` became NULL
 
-> Superseded by [Equal keys of `ROLLUP` shared one value](equal-keys-of-grouping-sets.md).
+> Superseded in part by [Equal keys of `ROLLUP` shared one value](equal-keys-of-grouping-sets.md).
 
 **Found by:** the independent tester of queries, as a lead.
 

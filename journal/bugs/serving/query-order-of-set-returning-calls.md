@@ -1,6 +1,6 @@
 # ORDER BY and LIMIT shuffled the rows of a set-returning call
 
-> Superseded by [The elements of `unnest` on an unsorted view reached windows and aggregates out of order](order-of-calls-on-a-view.md).
+> Superseded in part by [The elements of `unnest` on an unsorted view reached windows and aggregates out of order](order-of-calls-on-a-view.md).
 
 **Found by:** the independent tester of queries.
 

@@ -1,6 +1,6 @@
 # A flipped bit in the metadata file's log rolled the pipeline back
 
-> Superseded by [Restored metadata took readers back](restored-metadata-starts-a-new-era.md).
+> Superseded in part by [Restored metadata took readers back](restored-metadata-starts-a-new-era.md).
 
 **Found by:** the independent tester of commands.
 

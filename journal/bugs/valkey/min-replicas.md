@@ -1,6 +1,6 @@
 # SEC-5: capture counted for `min-replicas-to-write`
 
-> Superseded by [Capture counted for `min-replicas-to-write`](capture-counts-for-min-replicas-to-write.md).
+> Superseded in part by [Capture counted for `min-replicas-to-write`](capture-counts-for-min-replicas-to-write.md).
 
 The independent tester of failovers found that a primary without replicas accepted writes while capture ran.
 

@@ -1,6 +1,6 @@
 # `verify` accepted two kinds of wrong row
 
-> Superseded by [`verify` accepted a wrong Valkey counter that equaled one read](wrong-valkey-counter-equals-a-read.md).
+> Superseded in part by [`verify` accepted a wrong Valkey counter that equaled one read](wrong-valkey-counter-equals-a-read.md).
 
 **Found by:** the independent tester of the stores. Each followed a write that the log lacked, and `verify --repair` printed "No differences."
 

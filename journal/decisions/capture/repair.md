@@ -1,5 +1,7 @@
 # Repair: in place, as one version
 
+> Superseded in part by [Bad values, bad keys and gaps stay local](local-source-errors.md).
+
 ## Problem
 
 A `LogGapError`, or a `DataError` from DDL or from a value, left the views stale for good. The hints told the

@@ -1,5 +1,7 @@
 # Building a view from other views' mirrors
 
+> Superseded in part by [One copy of the definitions, and metadata of any size](definitions.md).
+
 ## Problem
 
 A new or edited view scanned all of its tables again, although other views held the same rows. The

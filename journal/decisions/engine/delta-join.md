@@ -1,5 +1,7 @@
 # The join engine
 
+> Superseded in part by [The engine as a graph of operators](operator-graph.md).
+
 ## Problem
 
 A batch must cost what it changes, for any chain of inner and left joins, in Python. Options marked

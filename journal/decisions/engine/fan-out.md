@@ -1,5 +1,7 @@
 # Fan-outs
 
+> Superseded by [Late-bound dimensions](late-binding.md).
+
 [Late-bound dimensions](late-binding.md) have replaced both designs in this entry. Commit a986771 is the last one
 with their code and with `benchmarks/fan_outs.py`.
 

@@ -1,5 +1,7 @@
 # Worker state that need not fit in memory
 
+> Superseded in part by [Checksums of local files](../storage/local-checksums.md).
+
 ## Problem
 
 Workers held one NumPy array per column and a hash table with linked lists per index: 2.4 GB of anonymous

@@ -1,5 +1,7 @@
 # PostgreSQL: detecting DDL without event triggers
 
+> Superseded in part by [PostgreSQL: partitions that leave or join a table](partitions.md).
+
 ## Problem
 
 A rewrite by `ALTER COLUMN TYPE ... USING`, a detached partition or a table that leaves the publication changes

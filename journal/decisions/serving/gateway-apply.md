@@ -1,5 +1,7 @@
 # Applying versions in the gateway
 
+> Superseded by [The serving store](serving-store.md).
+
 ## Problem
 
 Every version passes through `apply_delta`, 2 to 4 times a second, while analysts query the same table. It must be

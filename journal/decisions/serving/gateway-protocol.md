@@ -1,5 +1,7 @@
 # The gateway's protocol layer
 
+> Superseded in part by [A PostgreSQL without rows in each gateway](private-postgres.md).
+
 ## Problem
 
 Analysts' own clients must work against DuckDB, with nothing installed beyond the wheel. Earlier prototypes showed

@@ -1,5 +1,7 @@
 # Sharded serving
 
+> Superseded in part by [Planning a query's scans](scan-planning.md).
+
 ## Problem
 
 A gateway held and applied every row. At 8 ns a row for a delete and 12 for a group-by, 2 billion rows need about a

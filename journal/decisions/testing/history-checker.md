@@ -1,5 +1,7 @@
 # The history checker
 
+> Superseded in part by [One scenario runner](scenario-runner.md).
+
 ## Problem
 
 Unit tests show that each safeguard works alone. They do not show that the promises hold when a node fails at

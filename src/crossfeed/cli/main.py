@@ -5,9 +5,11 @@ import gc
 import io
 import os
 import sys
+from typing import Annotated
 
 import typer
 
+from crossfeed import __version__
 from crossfeed.cli import faults, operations, pipeline, testbed, verify
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError
 
@@ -30,6 +32,21 @@ app.command("demo")(testbed.run_demo)
 app.command("benchmark")(testbed.run_benchmark)
 app.command("fault-test")(faults.run_fault_test)
 app.command("fault-test-sources")(faults.serve_fault_test_sources)
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(f"crossfeed {__version__}")
+        raise typer.Exit
+
+
+@app.callback()
+def _declare_global_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Print the release.")
+    ] = False,
+) -> None:
+    pass
 
 
 def main() -> None:

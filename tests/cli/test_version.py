@@ -1,0 +1,11 @@
+import re
+import subprocess
+import sys
+
+from tests.docs.manual import ROOT
+
+
+def test_version_is_the_newest_release_in_the_changelog():
+    release = re.search(r"^## (\S+)", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)[1]
+    output = subprocess.check_output([sys.executable, "-m", "crossfeed", "--version"], text=True)
+    assert output == f"crossfeed {release}\n"
