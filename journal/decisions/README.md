@@ -91,6 +91,7 @@ Each has the problem, the options, their figures and the choice.
 - [Prototypes for cheaper serving](serving/serving-prototypes.md)
 - [The serving store](serving/serving-store.md)
 - [Sharded serving](serving/sharded-serving.md) *(superseded in part)*
+- [Planning on the typed tree](serving/typed-plan.md)
 
 ## storage
 
