@@ -11,6 +11,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 
+from crossfeed.catalog.outdated_plans import PLANNER_VERSION
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
@@ -86,7 +87,8 @@ def storage(tmp_path):
         "id", SqliteMetadataStore(tmp_path / "metadata"), LocalObjectStore(tmp_path / "objects")
     )
     definitions = tuple(
-        ViewDefinition(name, build, "", (), Plan((), ())) for build, name in ((1, "a"), (2, "b"))
+        ViewDefinition(name, build, "", (), Plan((), ()), planner_version=PLANNER_VERSION)
+        for build, name in ((1, "a"), (2, "b"))
     )
     OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, lambda _: Catalog(definitions, 3))
     return storage
@@ -220,7 +222,9 @@ def test_restarted_node_continues_from_its_checkpoint_unless_that_is_damaged(
 
 
 def test_unpublished_edit_keeps_confirmations_waiting_for_a_loading_view(gateway, storage, monkeypatch):
-    definitions = tuple(ViewDefinition("a", build, "", (), Plan((), ())) for build in (1, 2))
+    definitions = tuple(
+        ViewDefinition("a", build, "", (), Plan((), ()), planner_version=PLANNER_VERSION) for build in (1, 2)
+    )
     OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, lambda _: Catalog(definitions, 3))
     published, _ = Writer(storage, "a", 1), Writer(storage, "a", 2)
     published.commit_values("[1]")
@@ -256,7 +260,8 @@ def test_unpublished_edit_keeps_confirmations_waiting_for_a_loading_view(gateway
 
 def set_catalog(storage, *names):
     definitions = tuple(
-        ViewDefinition(name, build, "", (), Plan((), ())) for build, name in enumerate(names, 1)
+        ViewDefinition(name, build, "", (), Plan((), ()), planner_version=PLANNER_VERSION)
+        for build, name in enumerate(names, 1)
     )
     OwnedRecord.acquire(
         storage.metadata, CATALOG_KEY, Catalog, lambda _: Catalog(definitions, len(names) + 1)
@@ -386,7 +391,7 @@ def test_reverted_rename_by_case_serves_the_old_build_again(gateway, storage):
         await wait_for_state("Items", lambda status: status.version == 1)
         set_catalog(storage, "Items", "items")
         await wait_for_state("items", lambda status: True)
-        definitions = (ViewDefinition("Items", 1, "", (), Plan((), ())),)
+        definitions = (ViewDefinition("Items", 1, "", (), Plan((), ()), planner_version=PLANNER_VERSION),)
         OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, lambda _: Catalog(definitions, 3))
         writer.commit_values("[2]")
         await wait_for_state("Items", lambda status: status.version == 2)
@@ -415,7 +420,10 @@ def test_removed_build_is_withheld_while_its_update_is_blocked(gateway, storage,
         try:
             await asyncio.to_thread(wait_until, paused.is_set)
             builds = [("b", 2), ("a", 3)] if is_added_again else [("b", 2)]
-            definitions = tuple(ViewDefinition(*item, "", (), Plan((), ())) for item in builds)
+            definitions = tuple(
+                ViewDefinition(*item, "", (), Plan((), ()), planner_version=PLANNER_VERSION)
+                for item in builds
+            )
             OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, lambda _: Catalog(definitions, 4))
             storage.metadata.delete(get_view_key(1))
             confirm_snapshot = await follower.wait_for_committed_versions(storage.metadata)

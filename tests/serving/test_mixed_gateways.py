@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from crossfeed.catalog.outdated_plans import PLANNER_VERSION
 from crossfeed.model.plan import Plan
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import StoredView
@@ -49,7 +50,11 @@ class CountingStore(SqliteMetadataStore):
 @pytest.fixture
 def metadata(tmp_path):
     metadata = CountingStore(tmp_path / "metadata")
-    store_record(metadata, CATALOG_KEY, Catalog((ViewDefinition("freight", 1, "", (), Plan((), ())),), 2))
+    store_record(
+        metadata,
+        CATALOG_KEY,
+        Catalog((ViewDefinition("freight", 1, "", (), Plan((), ()), planner_version=PLANNER_VERSION),), 2),
+    )
     store_record(metadata, DIRECTORY_KEY, ServingDirectory(1, {1: "freight"}, (), {}))
     metadata.set_versions(committed=1, served=1)
     return metadata
