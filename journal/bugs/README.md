@@ -118,6 +118,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [`drop` released no slot on a full disk](operations/drop-on-a-full-disk.md)
 - [STOP-32 and LIMIT-1: the digests of a table's section covered too little, and too much](operations/edits-of-table-sections.md)
 - [On a full volume, a stopped view was `lagging` without a message](operations/full-disk-without-a-cause.md)
+- [Gaps in secret files and in the comparison of settings](operations/gaps-in-secret-files-and-the-settings-check.md)
 - [ANS-7: /health/fresh ignored a gateway that failed every query](operations/health-of-a-failing-gateway.md)
 - [`init` wrote an invalid view, and left an incomplete file](operations/init-invalid-view-and-incomplete-file.md)
 - [`init` named a view like a catalog table](operations/init-names-a-view-like-a-catalog-table.md)

@@ -1,11 +1,16 @@
 """`crossfeed apply` and SIGHUP change users and secrets, and name each setting that they cannot apply."""
 
+import asyncio
+import signal
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import psycopg
 import pytest
 
+from crossfeed.cluster.configuration.reload import ConfigWatcher
+from crossfeed.cluster.configuration.settings_check import fetch_differences, relay_settings_requests
 from crossfeed.config.loader import load_config
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.servers import PostgresServer
@@ -150,3 +155,34 @@ def test_gateway_of_a_cluster_reads_its_own_file_and_is_named_if_that_differs(cl
     assert "No coordinator is running" in run_command("apply", operator_path).stdout
     wait_for_login(url, "ann").close()
     check_is_closed(bob)
+
+
+def test_standby_that_lacks_a_url_is_named(cluster, create_database):
+    def fetch_standby_differences():
+        return fetch_differences(load_config(operator_path), cluster.metadata, timeout_seconds=30)
+
+    cluster.start_all_roles(VIEWS)
+    cluster.wait_for_rows("ids", [(1,), (2,)])
+    standby = cluster.start_node("coordinator", VIEWS, "--workers", "1")
+    cluster.sources["west"] = create_database()
+    cluster.write_file(cluster.coordinator, VIEWS)
+    (operator_path := cluster.directory / "operator.toml").write_text(cluster.format_config(VIEWS))
+    [difference] = wait_until(fetch_standby_differences)
+    assert difference.startswith("sources.west.urls[0] differs from the file or the environment of the coord")
+    cluster.write_file(standby, VIEWS)
+    result = run_command("apply", operator_path)
+    assert result.returncode == 0, result.stdout
+
+
+def test_concurrent_commands_get_answers_although_a_node_is_slow(tmp_path, monkeypatch):
+    async def compare_concurrently():
+        slow_node = SimpleNamespace(request=lambda *arguments: asyncio.sleep(0.4))
+        relay = asyncio.create_task(relay_settings_requests(metadata, watcher, [slow_node]))
+        commands = (asyncio.to_thread(fetch_differences, watcher.config, metadata, 30) for _ in range(3))
+        assert await asyncio.gather(*commands) == [[], [], []]
+        relay.cancel()
+
+    monkeypatch.setattr(signal, "signal", lambda number, handler: None)
+    watcher = ConfigWatcher(write_config(tmp_path, {"east": "postgresql://unused"}, VIEWS))
+    metadata = open_storage(watcher.config).metadata
+    asyncio.run(compare_concurrently())

@@ -19,7 +19,8 @@ from crossfeed.model.errors import ConfigError, ConfigErrorGroup, ProblemList
 
 _MAX_FILE_SIZE = 8 << 20
 _MAX_ERROR_COUNT = 20
-_VARIABLE_PATTERN = re.compile(r"\$\{(?:([A-Za-z_][A-Za-z0-9_]*)|file:([^}]+))\}")
+FILE_REFERENCE_PATTERN = re.compile(r"\$\{file:([^}]+)\}")
+_VARIABLE_PATTERN = re.compile(r"\$\{([A-Za-z_][A-Za-z0-9_]*)\}|" + FILE_REFERENCE_PATTERN.pattern)
 _URL_UP_TO_PASSWORD_PATTERN = re.compile(r"[a-z+]+://[^:@/]*:")
 _URL_UP_TO_PARAMETER_PATTERN = re.compile(r"[a-z+]+://.*[?&]\w*password=", re.IGNORECASE)
 _PERCENT_ENCODED_PATTERN = re.compile(r'[^!-~]|["#%<>?\\^`{|}]')
@@ -107,7 +108,8 @@ def expand_variables(value: Any, key_path: str, directory: Path = Path()) -> Any
                 f"{key_path} uses the environment variable {match[1]}, which is not set",
                 f"Run `export {match[1]}=...` first.",
             )
-        before, after = value[: match.start()], value[match.end() :]
+        # The colon and the slashes in an earlier `${file:PATH}`, such as a user name, are not the URL's.
+        before, after = FILE_REFERENCE_PATTERN.sub("_", value[: match.start()]), value[match.end() :]
         is_in_user_info = _URL_UP_TO_PASSWORD_PATTERN.fullmatch(before) and after.startswith("@")
         is_password = is_in_user_info or _URL_UP_TO_PARAMETER_PATTERN.fullmatch(before)
         text = os.environ[match[1]] if match[1] else _read_secret_file(directory, match[2], key_path)

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from crossfeed.config.loader import expand_variables
+from crossfeed.config.loader import FILE_REFERENCE_PATTERN, expand_variables
 from crossfeed.model.errors import ConfigError
 
 _SOURCE_TYPES = {
@@ -81,7 +81,11 @@ def _replace_secrets(source: SourceArgument, url: str, secrets: dict[str, str]) 
 
     if source.type == "delta":
         return url
+    # The patterns would take the colon and the slashes of a `${file:PATH}` for those of the URL.
+    paths = FILE_REFERENCE_PATTERN.findall(url)
+    url = FILE_REFERENCE_PATTERN.sub(lambda match: f"${{{paths.index(match[1])}}}", url)
     if source.type == "valkey":
         url = _LONE_VALKEY_PASSWORD_PATTERN.sub(":", url, count=1)
     url = _PASSWORD_PATTERN.sub(lambda match: match[1] + assign_variable("password", match[2]), url)
-    return _SECRET_PARAMETER_PATTERN.sub(lambda match: match[1] + assign_variable(match[2], match[3]), url)
+    url = _SECRET_PARAMETER_PATTERN.sub(lambda match: match[1] + assign_variable(match[2], match[3]), url)
+    return re.sub(r"\$\{(\d+)\}", lambda match: f"${{file:{paths[int(match[1])]}}}", url) if paths else url

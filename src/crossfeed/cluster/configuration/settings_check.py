@@ -24,11 +24,12 @@ from crossfeed.cluster.transport.messages import ReportSettings, SettingsReport
 from crossfeed.config.pipeline import Config
 from crossfeed.config.settings import USERS_PREFIX, list_settings, needs_restart
 from crossfeed.model.errors import TransientError
-from crossfeed.storage.metadata_store import MetadataStore
-from crossfeed.storage.owned_record import read_record
+from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 
-_EXCHANGE_KEY = "settings-check"
+SETTINGS_CHECK_KEY = "settings-check"
+_SOURCES_PREFIX = "sources."
 _POLL_INTERVAL = 0.25
+_UNREAD_TIMEOUT = 1.0
 _FINGERPRINT_SIZE = 8
 _MAX_LISTED_NODE_COUNT = 3
 
@@ -60,6 +61,7 @@ def build_settings_report(watcher: ConfigWatcher, request: ReportSettings) -> Se
         private_key.public_key().public_bytes_raw(),
         _compute_fingerprints(used, private_key, request.public_key),
         watcher.uses_setting(USERS_PREFIX),
+        watcher.uses_setting(_SOURCES_PREFIX),
         restart_keys,
         file_error,
     )
@@ -72,7 +74,7 @@ async def relay_settings_requests(
     while True:
         await asyncio.sleep(_POLL_INTERVAL)
         with suppress(TransientError):
-            entry = await asyncio.to_thread(metadata.get, _EXCHANGE_KEY)
+            entry = await asyncio.to_thread(metadata.get, SETTINGS_CHECK_KEY)
             if not entry or (exchange := msgspec.msgpack.decode(entry.value, type=_Exchange)).reports:
                 continue
             request = ReportSettings(exchange.public_key)
@@ -82,21 +84,26 @@ async def relay_settings_requests(
             )
             reports = (own_report, *(item for item in replies if isinstance(item, SettingsReport)))
             value = msgspec.msgpack.encode(replace(exchange, reports=reports))
-            await asyncio.to_thread(metadata.compare_and_swap, _EXCHANGE_KEY, entry.revision, value)
+            await asyncio.to_thread(metadata.compare_and_swap, SETTINGS_CHECK_KEY, entry.revision, value)
 
 
 def fetch_differences(config: Config, metadata: MetadataStore, timeout_seconds: float) -> list[str]:
     """Return a line for each setting in which `config` and the running nodes differ."""
     private_key, deadline = X25519PrivateKey.generate(), time.monotonic() + timeout_seconds
     request = _Exchange(private_key.public_key().public_bytes_raw())
+    first_seen_at: dict[int, float] = {}
     while time.monotonic() < deadline:
         with suppress(TransientError):
-            exchange = read_record(metadata, _EXCHANGE_KEY, _Exchange)
-            if exchange is None or exchange.public_key != request.public_key:
-                metadata.commit_transaction({}, {_EXCHANGE_KEY: msgspec.msgpack.encode(request)})
-            elif exchange.reports:
-                metadata.delete(_EXCHANGE_KEY)
+            entry = metadata.get(SETTINGS_CHECK_KEY)
+            exchange = msgspec.msgpack.decode(entry.value, type=_Exchange) if entry else None
+            revision = entry.revision if entry else ABSENT
+            if exchange and exchange.reports and exchange.public_key == request.public_key:
+                metadata.commit_transaction({SETTINGS_CHECK_KEY: revision}, {SETTINGS_CHECK_KEY: None})
                 return _describe_differences(config, private_key, exchange.reports)
+            # Concurrent commands that replaced each other's request would never get an answer.
+            seen_at = first_seen_at.setdefault(revision, time.monotonic())
+            if exchange is None or (exchange.reports and time.monotonic() - seen_at > _UNREAD_TIMEOUT):
+                metadata.compare_and_swap(SETTINGS_CHECK_KEY, revision, msgspec.msgpack.encode(request))
         time.sleep(_POLL_INTERVAL / 2)
     raise TransientError(
         f"the nodes have not reported their users, URLs and other settings within {timeout_seconds:g} s",
@@ -118,6 +125,7 @@ def _describe_differences(
         )
         keys = expected.keys() & actual.keys()
         keys |= {key for key in expected | actual if report.has_users and key.startswith(USERS_PREFIX)}
+        keys |= {key for key in expected if report.needs_all_sources and key.startswith(_SOURCES_PREFIX)}
         for key in keys:
             if expected.get(key) == actual.get(key):
                 matched_keys.add(key)

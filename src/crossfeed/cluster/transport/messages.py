@@ -194,6 +194,7 @@ class SettingsReport(_Message, frozen=True):
 
     Attributes:
         has_users: Whether `fingerprints` covers the gateway's users, of which there may be none.
+        needs_all_sources: Whether the node needs the URLs of every source, as a coordinator does.
         restart_keys: The settings that differ in the node's own file, and cannot change while it runs.
         file_error: Why that file cannot be loaded.
     """
@@ -202,6 +203,7 @@ class SettingsReport(_Message, frozen=True):
     public_key: bytes
     fingerprints: dict[str, bytes]
     has_users: bool
+    needs_all_sources: bool
     restart_keys: list[str]
     file_error: str
 
