@@ -31,6 +31,14 @@ def fail_commit(*arguments):
     raise TransientError("No space left on device")
 
 
+def copy_metadata(storage, directory):
+    metadata = SqliteMetadataStore(directory / "copied-metadata")
+    metadata.commit_transaction(
+        {}, {key: item.value for key, item in storage.metadata.get_prefix("").items()}
+    )
+    return replace(storage, metadata=metadata)
+
+
 @pytest.fixture
 def view(storage, export):
     """A view with two exported versions, which share no file, and a third that is not exported."""
@@ -127,11 +135,7 @@ def test_copy_of_a_pipeline_keeps_the_uncommitted_files_of_the_original(
             copy.export_latest_version()
         commit(*arguments)
 
-    metadata = SqliteMetadataStore(tmp_path / "copied-metadata")
-    metadata.commit_transaction(
-        {}, {key: item.value for key, item in storage.metadata.get_prefix("").items()}
-    )
-    copy = TableExporter(replace(storage, metadata=metadata), "view", export, 2)
+    copy = TableExporter(copy_metadata(storage, tmp_path), "view", export, 2)
     copy.record_failure("No space")
     original, commit = TableExporter(storage, "view", export, 2), TableLog.commit
     with monkeypatch.context() as patches:
@@ -140,6 +144,28 @@ def test_copy_of_a_pipeline_keeps_the_uncommitted_files_of_the_original(
     for _ in range(later_export_count):
         original.export_latest_version()
     assert set(map(Path, DeltaTable(export.url).file_uris())) <= list_data_files(export)
+    check_rows(export, view)
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_copy_of_a_pipeline_stays_stopped_after_its_versions_expire(
+    storage, view, export, tmp_path, is_paused
+):
+    now = 0
+    original = TableExporter(storage, "view", export, 2, monotonic_clock=lambda: now)
+    original.export_latest_version()
+    copy = TableExporter(copy_metadata(storage, tmp_path), "view", export, 2, monotonic_clock=lambda: now)
+    copy.export_latest_version()
+    for index in range(10):
+        now += 301
+        view.commit_changes(insert_count=5)
+        original.export_latest_version()
+        if index > 6 or not is_paused:
+            files = {path: path.read_bytes() for path in Path(export.url).rglob("*.*")}
+            with pytest.raises(ConfigError, match="another writer"):
+                copy.export_latest_version()
+            copy.record_failure("another writer")
+            assert files == {path: path.read_bytes() for path in Path(export.url).rglob("*.*")}
     check_rows(export, view)
 
 

@@ -1,9 +1,11 @@
 """Files of a table's last version are deleted or damaged by another program."""
 
+import re
 import shutil
 from pathlib import Path
 
 import pytest
+from deltalake.exceptions import DeltaError
 
 from crossfeed.export.data_files import FileLimits
 from crossfeed.export.exporter import TableExporter
@@ -49,6 +51,9 @@ DAMAGES = {
     "emptied": lambda path: path.write_bytes(b""),
     "overwritten": lambda path: path.write_bytes(b"\xff" * path.stat().st_size),
     "without_last_line": lambda path: path.write_bytes(b"".join(path.read_bytes().splitlines(True)[:-1])),
+    "one_byte_changed": lambda path: path.write_bytes(
+        re.sub(b'"part|"version|extendedFile', lambda match: match[0][:-1] + b"X", path.read_bytes(), count=1)
+    ),
 }
 
 
@@ -77,6 +82,17 @@ def test_damaged_log_is_repaired_without_a_change_of_the_view(
         exporter.export_latest_version()
         assert count_text_rows(read_with_deltalake(export)) == count_text_rows(view.expected[view.version])
         view.commit_changes(10)
+
+
+def test_version_with_a_truncated_commit_cannot_be_read_after_the_repair(storage, export):
+    view, exporter = RandomView(storage), TableExporter(storage, "view", export, 1)
+    for _ in range(3):
+        view.commit_changes(10, delete_count=0)
+        exporter.export_latest_version()
+    DAMAGES["without_last_line"](Path(export.url, get_commit_name(1)))
+    exporter.export_latest_version()
+    with pytest.raises(DeltaError):
+        read_with_deltalake(export, version=1)
 
 
 def test_head_that_another_writer_has_replaced_stops_the_export(storage, export):

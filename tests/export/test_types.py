@@ -9,7 +9,7 @@ from crossfeed.export.data_files import FileLimits
 from crossfeed.export.exporter import TableExporter
 from crossfeed.model.errors import DataError
 from crossfeed.model.schema import Column
-from crossfeed.model.types import get_arrow_type, get_carried_type
+from crossfeed.model.types import SourceType, get_arrow_type, get_carried_type
 from tests.export.readers import (
     READERS,
     count_text_rows,
@@ -125,6 +125,13 @@ def test_statistics_skip_no_matching_file(storage, export, read_rows):
     }
     for row_id, condition in conditions.items():
         assert read_rows(export, condition=condition)["id"].to_pylist() == [row_id]
+
+
+def test_char_values_of_several_lengths_have_no_padding(storage, export):
+    view = CommittedView(storage, [Column("code", "VARCHAR", SourceType("char", is_padded=True))])
+    view.commit_delta([], [0, 1, 2], {"c0": pa.array(["AB  ", "AB", " x\t"], pa.large_string())})
+    TableExporter(storage, "view", export, 1).export_latest_version()
+    assert sorted(read_with_deltalake(export)["code"].to_pylist()) == [" x\t", "AB", "AB"]
 
 
 def test_infinite_dates_keep_their_order(storage, export):

@@ -1,5 +1,7 @@
 # A lost commit file silently took an export's readers back
 
+> Superseded in part by [stopped-copy-resumed-and-changed-bytes.md](stopped-copy-resumed-and-changed-bytes.md)
+
 **Problem.** The exporter checked data files, but trusted `_delta_log` once it had written it. Without the newest commit, deltalake returned the previous
 version with no error. The next commit then left a hole, and reads failed until the next checkpoint, up to ten commits later. A commit that had lost only its last
 line gave wrong rows. A `_last_checkpoint` that was not JSON raised `DecodeError`, which ended the process and so every export.

@@ -1,5 +1,6 @@
 """A table version, and its encoding as a commit and as a checkpoint of the Delta transaction protocol."""
 
+import operator
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -70,6 +71,7 @@ _CHECKPOINT_FIELDS = {
     },
 }
 _CHECKPOINT_SCHEMA = pa.schema({name: pa.struct(fields) for name, fields in _CHECKPOINT_FIELDS.items()})
+_TOMBSTONE_SCHEMA = pa.schema([_CHECKPOINT_SCHEMA.field("remove")])
 
 
 class TableVersion(msgspec.Struct, frozen=True):
@@ -130,6 +132,9 @@ def encode_commit(old: TableVersion | None, new: TableVersion, is_data_change: b
 
 def is_other_commit(stored: bytes, commit: bytes) -> bool:
     """Return whether the log file `stored` is another writer's, not `commit` or a damaged copy of it."""
+    # The commits of two writers differ at least in two timestamps.
+    if len(stored) == len(commit) and sum(map(operator.ne, stored, commit)) <= 1:
+        return False
     try:
         return not commit.startswith(stored) and bool(msgspec.json.Decoder().decode_lines(stored))
     except (msgspec.DecodeError, UnicodeDecodeError):
@@ -138,17 +143,17 @@ def is_other_commit(stored: bytes, commit: bytes) -> bool:
 
 def decode_commit_tombstones(commit: bytes) -> pa.Table:
     """Return the `remove` actions of a log file, as a table with that one column."""
-    schema = pa.schema([_CHECKPOINT_SCHEMA.field("remove")])
     return pyarrow.json.read_json(
         pa.BufferReader(commit),
         pyarrow.json.ReadOptions(use_threads=False, block_size=len(commit)),
-        pyarrow.json.ParseOptions(schema, unexpected_field_behavior="ignore"),
+        pyarrow.json.ParseOptions(_TOMBSTONE_SCHEMA, unexpected_field_behavior="ignore"),
     ).drop_null()
 
 
 def decode_checkpoint_tombstones(checkpoint: bytes) -> pa.Table:
     """Like `decode_commit_tombstones`, for a checkpoint file."""
-    return pq.ParquetFile(pa.BufferReader(checkpoint)).read(["remove"], use_threads=False).drop_null()
+    rows = pq.ParquetFile(pa.BufferReader(checkpoint)).read(["remove"], use_threads=False)
+    return rows.cast(_TOMBSTONE_SCHEMA).drop_null()  # A damaged file can have another schema.
 
 
 def encode_checkpoint(version: TableVersion, tombstones: Iterable[pa.Table]) -> tuple[bytes, bytes]:

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 import duckdb
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from crossfeed.model.deltas import get_data_name
 from crossfeed.model.errors import DataError
@@ -60,6 +61,11 @@ class ExportSchema:
         self.schema_string = json.dumps(_build_struct(dict(zip(self.names, types, strict=True))).delta)
         self._types = dict(zip(self.data_names, types, strict=True))
         self._declared_types = {get_data_name(index): column.type for index, column in enumerate(columns)}
+        self._padded_names = {
+            name
+            for name, column in zip(self.data_names, columns, strict=True)
+            if column.source_type and column.source_type.is_padded
+        }
 
     def convert_rows(self, rows: pa.Table) -> pa.Table:
         """Convert those data columns that `rows` has from their carried types to their exported ones."""
@@ -71,6 +77,8 @@ class ExportSchema:
 
     def _convert_values(self, name: str, values: pa.ChunkedArray) -> pa.ChunkedArray:
         exported = self._types[name]
+        if name in self._padded_names:  # Readers compare strings by their bytes.
+            values = pc.utf8_rtrim(values, " ")
         if (values.type == pa.large_string()) != (exported.arrow == pa.large_string()):
             with open_cursor() as cursor:
                 cast = f"CAST(CAST(value AS {self._declared_types[name]}) AS {exported.sql})"

@@ -17,8 +17,9 @@ pipeline has its own record, which fences nobody. So another process's file also
 writer checks that its new files exist before it commits them.
 
 Readers trust the log: without its newest commit they return the previous version. So each export compares
-the log files that the head needs with what was written. It copies the head's commit again, and makes any
-other damaged file unnecessary by a checkpoint.
+the log files that the head needs with what was written. It copies the head's commit again, and deletes any
+other damaged file after a checkpoint. Another writer's garbage collection looks like such damage, so a repair
+first lists the log for a later commit.
 
 A pipeline claims a location by writing a marker with the table's id, and looks for other markers before its
 first commit. So of two pipelines that claim it at once, at least one sees the other, and withdraws. A
@@ -199,8 +200,8 @@ class TableLog:
             return
         name = get_commit_name(self.head.number)
         if (published := self._location.read_optional(name)) != self._head_commit:
-            if published and is_other_commit(published, self._head_commit):
-                raise self._build_other_writer_error(self.head.number)
+            if published or self._is_head_published:
+                self._check_no_other_writer()
             self._location.publish(name, self._head_commit, self.create_file_id())
         if not self._is_head_published:
             self._is_head_published = True
@@ -216,12 +217,13 @@ class TableLog:
         assert head and self.head and self._is_head_published
         commit_count = head.table_version - last.number if last else _CHECKPOINT_INTERVAL
         is_last_expired = last and self._has_expired(last)
-        if commit_count >= (1 if is_last_expired else _CHECKPOINT_INTERVAL) or not self._is_log_intact():
-            if self._location.read_optional(get_commit_name(self._next_number)):
-                raise self._build_other_writer_error(self._next_number)
-            files = self._encode_checkpoint_files()
+        is_due = commit_count >= (1 if is_last_expired else _CHECKPOINT_INTERVAL) or not self._log_checksums
+        if (damaged_names := self._find_damaged_files()) or is_due:
+            self._check_no_other_writer()
+            files = self._encode_checkpoint_files(damaged_names)
             for name, data in files.items():
                 self._location.publish(name, data, self.create_file_id())
+            self.store.delete([name for name in damaged_names if name not in files])
             self._log_checksums = _compute_checksums(files)
             if commit_count == 0:
                 return
@@ -246,11 +248,14 @@ class TableLog:
         self._collected_number = oldest.number
 
     def reclaim_space(self) -> None:
-        """Delete the files of failed attempts and expired versions. Writes nothing to the location."""
+        """Delete the files of failed attempts and expired versions. Writes nothing to the location.
+
+        Raises:
+            ConfigError: If the table has another writer.
+        """
         names, record = self._location.list_files(), self._record.value
         self._record.write(record)
-        if self._has_other_writer(names):
-            return
+        self._check_no_other_writer()
         now, seen = self._get_retention_time(), self._uncommitted_since
         self._uncommitted_since = {n: seen.get(n, now) for n in names if is_uncommitted(record, n)}
         self.store.delete(
@@ -264,24 +269,26 @@ class TableLog:
         if self._last_published and self._has_expired(self._last_published):
             self._delete_replaced_files(self._last_published, names)
 
-    def _has_other_writer(self, names: Sequence[str]) -> bool:
-        """Return whether the log has a commit that the record lacks, as when the record is from a backup."""
-        matches = filter(None, map(_LOG_FILE_PATTERN.match, names))
-        if any(int(match[1]) >= self._next_number for match in matches):
-            return True
+    def _check_no_other_writer(self) -> None:
+        """Raise `ConfigError` if the log has a commit that the record lacks, as after a backup's restore."""
+        matches = filter(None, map(_LOG_FILE_PATTERN.match, self.store.list_names(LOG_DIRECTORY)))
+        numbers = [int(match[1]) for match in matches if int(match[1]) >= self._next_number]
+        if self._location.read_optional(get_commit_name(self._next_number)):  # A listing can be incomplete.
+            numbers.append(self._next_number)
         published = self._location.read_optional(get_commit_name(self.head.number)) if self.head else None
-        return published is not None and is_other_commit(published, self._head_commit)
+        if published and is_other_commit(published, self._head_commit):
+            numbers.append(self._next_number - 1)
+        if numbers:
+            raise ConfigError(
+                f"another writer has committed version {min(numbers)} of {self._location.url}", RESET_HINT
+            )
 
-    def _build_other_writer_error(self, number: int) -> ConfigError:
-        return ConfigError(
-            f"another writer has committed version {number} of {self._location.url}", RESET_HINT
-        )
-
-    def _is_log_intact(self) -> bool:
-        return bool(self._log_checksums) and all(
-            zlib.crc32(self._location.read_optional(name) or b"") == checksum
+    def _find_damaged_files(self) -> list[str]:
+        return [
+            name
             for name, checksum in self._log_checksums.items()
-        )
+            if zlib.crc32(self._location.read_optional(name) or b"") != checksum
+        ]
 
     def _check_existence(self, names: Sequence[str]) -> None:
         map_concurrently(lambda name: self.store.get(name, 0, 1), names)
@@ -321,13 +328,13 @@ class TableLog:
     def _replace_table_id(self) -> None:
         self._record.write(self._record.value.switch_table(str(uuid4())))
 
-    def _encode_checkpoint_files(self) -> dict[str, bytes]:
+    def _encode_checkpoint_files(self, damaged_names: Sequence[str] = ()) -> dict[str, bytes]:
         """Return the checkpoint of `head` and its pointer, by name. An intact one is reproduced exactly."""
         assert self.head is not None
-        checkpoint, pointer = encode_checkpoint(self.head, self._read_tombstones())
+        checkpoint, pointer = encode_checkpoint(self.head, self._read_tombstones(damaged_names))
         return {get_checkpoint_name(self.head.number): checkpoint, LAST_CHECKPOINT_NAME: pointer}
 
-    def _read_tombstones(self) -> Iterator[pa.Table]:
+    def _read_tombstones(self, damaged_names: Sequence[str]) -> Iterator[pa.Table]:
         """Yield those of the last checkpoint and of all later commits.
 
         A file may have expired or be damaged. No query needs its tombstones, and nor does garbage collection.
@@ -339,8 +346,8 @@ class TableLog:
         for number in range(last.number + 1 if last else 0, self._next_number):
             decoders[get_commit_name(number)] = decode_commit_tombstones
         for name, decode in decoders.items():
-            if data := self._location.read_optional(name):
-                with suppress(OSError, pa.ArrowException):
+            if name not in damaged_names and (data := self._location.read_optional(name)):
+                with suppress(OSError, ValueError, pa.ArrowException):
                     yield decode(data)
 
     def _read_state(self, name: str) -> _State:
