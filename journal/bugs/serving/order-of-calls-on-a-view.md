@@ -1,5 +1,7 @@
 # The elements of `unnest` on an unsorted view reached windows and aggregates out of order
 
+> Superseded in part by [limit-over-a-lateral-call.md](limit-over-a-lateral-call.md)
+
 Replaces [query-order-of-set-returning-calls.md](query-order-of-set-returning-calls.md)
 
 DuckDB turns a lateral call into a join, so 10 of 200 rows had a wrong `row_number()`. Sorting by the ordinality alone interleaves the calls of

@@ -1,5 +1,7 @@
 """The rows that a set-returning call gives for one row of a view stay together and in order."""
 
+import re
+
 import pytest
 
 from tests.serving.dialect.test_query_structures import check_equal_answers
@@ -13,6 +15,12 @@ SOURCES = [
     "routes, LATERAL (SELECT unnest(stops) + 1 AS stop) s",
     "routes, LATERAL (SELECT item AS stop FROM unnest(stops) item WHERE item <> 3) s",
     "routes, unnest(stops) a, generate_series(a, a + 1) stop",
+    "routes CROSS JOIN unnest(stops) WITH ORDINALITY s(stop, number)",
+    "routes, unnest(ARRAY[lane + 9, id, -1]) stop",
+    "routes, generate_series(id + lane + 2, id, -1) stop",
+    "routes, json_array_elements_text(to_json(stops)) stop",
+    "routes, unnest(ARRAY(SELECT item FROM unnest(stops) item)) stop",
+    "routes, LATERAL (VALUES (lane + 9), (id), (-1)) s(stop)",
     "(SELECT id, unnest(stops) AS stop FROM routes) s",
     "(SELECT id, stop FROM routes, unnest(stops) stop WHERE lane = 2) s",
     "(SELECT * FROM routes ORDER BY lane) r, unnest(stops) stop",
@@ -35,6 +43,7 @@ def test_order_reaches_windows_and_aggregates(reference, gateways, source):
         f"SELECT array_agg(stop) FROM {source} WHERE id = 7",
         f"SELECT stop, row_number() OVER (), lag(stop) OVER () FROM {source} WHERE id = 7",
         f"SELECT ARRAY(SELECT stop FROM {source} WHERE id = 7)",
+        f"SELECT stop FROM {source} WHERE id = 7 LIMIT 1",
         f"SELECT stop FROM {source} WHERE id = 7 LIMIT 2 OFFSET 1",
         f"SELECT o.id, (SELECT stop FROM {source} WHERE id = o.id LIMIT 1 OFFSET 1) "
         "FROM (SELECT id FROM routes WHERE id < 60) o",
@@ -60,3 +69,19 @@ def test_order_reaches_partitions_and_correlated_limits(reference, gateways):
     ]
     for gateway in gateways:
         check_equal_answers(reference, gateway, queries)
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "routes, unnest(stops) stop",
+        "routes CROSS JOIN unnest(stops || lane) WITH ORDINALITY s(stop, number)",
+        "routes, unnest(ARRAY[id, lane, 3]) stop",
+        "routes, generate_series(lane, id) stop",
+        "routes JOIN json_array_elements_text(to_json(stops)) stop ON true",
+    ],
+)
+def test_limit_over_one_call_needs_no_sort_and_no_join(gateways, source):
+    with gateways[0].connect() as connection:
+        plan = str(connection.execute(f"EXPLAIN SELECT * FROM {source} WHERE id > 9 LIMIT 5").fetchall())
+    assert "Unnest" in plan and not re.search("Top N|Order By|Join", plan)

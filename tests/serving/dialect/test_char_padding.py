@@ -30,6 +30,7 @@ def gateway(reference, unsharded_gateway):
     "condition",
     [
         *("code LIKE '%B'", "code NOT LIKE 'A___'", "code LIKE 'A%'", "code LIKE 'A %'", "code ILIKE 'ab'"),
+        *("code LIKE '% %'", "code LIKE '%B%'", "code NOT LIKE 'AB %'", "code LIKE ' %'", "code LIKE 'AB'"),
         *("code ~ '^[0-9]+$'", "code !~* 'b$'", "code SIMILAR TO '_ +'", "code LIKE short_code"),
         *("code LIKE ANY (ARRAY['%B', 'é___'])", "code::text LIKE '%B'", "code::char(3) LIKE 'AB_'"),
         *("coalesce(code, short_code, 'B') LIKE '%B'", "nullif(code, 'A') LIKE '%B'", "octet_length(code)"),

@@ -148,7 +148,8 @@ class _QueryConverter(ScalarConverter):
         if query["hasDistinctOn"] == "true":
             self._input_order.order_duplicates(select)
         if select.limit or select.offset:
-            self._input_order.order_rows(select, is_streamed=not _has_column(query))
+            # DuckDB turns a correlation or a subquery into a join.
+            self._input_order.order_rows(select, is_streamed=not (_has_column(query) or _has_subquery(query)))
         return select
 
     def _convert_ctes(self, scope: _Scope) -> list[tree.Cte]:
@@ -358,6 +359,12 @@ def _has_column(part: object, min_levels_up: int = 0) -> bool:
     if part.get("node") == "VAR":
         return int(part["varlevelsup"]) >= min_levels_up
     return _has_column([*part.values()], min_levels_up + (part.get("node") == "QUERY"))
+
+
+def _has_subquery(part: object) -> bool:
+    if isinstance(part, dict):
+        return part.get("node") == "SUBLINK" or _has_subquery([*part.values()])
+    return isinstance(part, list) and any(map(_has_subquery, part))
 
 
 def _count_set_calls(part: object) -> int:

@@ -79,7 +79,8 @@ class InputOrder:
         if values := select.distinct_keys:
             indexes = [] if select.set_call_count else self._find_key_order(select, values)
             return select.order or tuple(tree.SortKey(values[index], False, False) for index in indexes)
-        if self._is_streamed and not (select.order or select.group_alias) and _is_view_with_unnest(select):
+        if self._is_streamed and (sources := _find_view_and_call(select)):
+            select.sources, select.has_projected_call = sources, True
             return ()
         calls = _list_set_calls(select.outputs) if select.sources and not select.order else ()
         if calls and (select.lateral_aliases or not self._is_streamed):
@@ -151,6 +152,8 @@ class InputOrder:
                     own_keys = [_build_column_key(source.alias, index)]
                     source = source._replace(has_ordinality=True)
                 case tree.QuerySource():
+                    if is_lateral:
+                        _order_values(source.query)
                     own_keys = list(self._expose_query_order(source.query, source.alias))
                 case tree.CteSource() if source.name in self._cte_queries:
                     own_keys = list(self._expose_query_order(self._cte_queries[source.name], source.alias))
@@ -217,6 +220,12 @@ def _order_generated_source(select: tree.Select) -> None:
             query.order = _number_generated_rows(query)
 
 
+def _order_values(query: tree.Query) -> None:
+    match query:
+        case tree.Select(sources=[tree.ValuesSource(_, [_, _, *_])], order=()):
+            query.order = _number_generated_rows(query)
+
+
 def _number_generated_rows(select: tree.Select) -> tuple[tree.SortKey, ...]:
     """Return a key for the rows of a VALUES list, or of set-returning calls without FROM."""
     match select.sources:
@@ -237,12 +246,17 @@ def _is_single_call(select: tree.Select) -> bool:
     return False
 
 
-def _is_view_with_unnest(select: tree.Select) -> bool:
-    """Return whether the sources are a view and one `unnest`, which DuckDB turns into a projection."""
-    match select.sources:
-        case [tree.TableSource(alias), tree.FunctionSource(_, [(tree.FunctionCall() as call, ())], False)]:
-            return call.function.name == "unnest" and _reads_only_source(select.condition, alias)
-    return False
+def _find_view_and_call(select: tree.Select) -> list[tree.Source]:
+    """Return the sources if they are a view and a lateral call that can move to the view's select list."""
+    sources = select.sources
+    match sources:
+        case [tree.Join("INNER", left, right, None | tree.Constant(text="t"))]:
+            sources = [left, right]
+    match sources:
+        case [tree.TableSource(alias), tree.FunctionSource() as call] if call.alias in select.lateral_aliases:
+            has_consumer = select.order or select.group_alias or select.window_calls
+            return sources if not has_consumer and _reads_only_source(select.condition, alias) else []
+    return []
 
 
 def _reads_only_source(node: tree.Scalar | None, alias: str) -> bool:

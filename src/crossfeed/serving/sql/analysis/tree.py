@@ -244,6 +244,7 @@ class Select:
         set_call_count: Of the set-returning calls in the select list, or 0 without one at this level.
         lateral_aliases: Of the sources that read an earlier source.
         numbered_aliases: Of the sources whose column `ROW_NUMBER_INDEX` may be read.
+        has_projected_call: Whether the second source, a call, is evaluated in a select list over the first.
     """
 
     ctes: list[Cte] = field(default_factory=list)
@@ -266,6 +267,7 @@ class Select:
     set_call_count: int = 0
     lateral_aliases: set[str] = field(default_factory=set)
     numbered_aliases: set[str] = field(default_factory=set)
+    has_projected_call: bool = False
 
     @property
     def windows(self) -> list[Window]:

@@ -61,12 +61,14 @@ class QueryEmitter(ScalarEmitter):
 
     def _emit_select(self, select: tree.Select) -> Rows:
         ctes = list(map(self._emit_cte, select.ctes))
-        sources = list(map(self._emit_source, select.sources))
+        sources = list(map(self._emit_source, select.sources[: 1 if select.has_projected_call else None]))
         conditions = [self._emit_condition(select.condition)] if select.condition else []
         self._emit_source_conditions(select)
         conditions += self._emit_key_conditions(select)
         where_sql = f" WHERE {' AND '.join(conditions)}" if conditions else ""
         projections, known_values = self._projections, self._known_values
+        if select.has_projected_call:
+            sources, where_sql = [self._project_call(select, sources, where_sql)], ""
         if calls := [node for node in select.volatile_aggregates if not node.window]:
             sources, where_sql = [self._project_sources(select, calls, sources, where_sql)], ""
         grouping = self._start_grouping(select, sources) if select.group_alias else None
@@ -133,6 +135,14 @@ class QueryEmitter(ScalarEmitter):
         assert select.group_alias
         self._sources[select.group_alias] = list(map(self._emit_scalar, select.group_keys))
         return list(map(self._emit_condition, nodes))
+
+    def _project_call(self, select: tree.Select, sources: list[_LateSql], where_sql: str) -> _LateSql:
+        """Return a subquery with the call in its select list. DuckDB may turn a lateral one into a join."""
+        view, call = select.sources
+        assert isinstance(view, tree.TableSource) and isinstance(call, tree.FunctionSource)
+        projection = self._emit_calls(call)
+        self._projections = self._projections | {view.alias: projection}
+        return lambda: projection.format_table(Rows([], _format_sources(sources) + where_sql))
 
     def _project_sources(
         self, select: tree.Select, calls: Sequence[tree.Aggregate], sources: list[_LateSql], where_sql: str
@@ -340,6 +350,9 @@ class QueryEmitter(ScalarEmitter):
             case [(tree.FunctionCall() as series, _)] if series.function.signature in SERIES_SIGNATURES:
                 if sql := self._emit_series(source.alias, series):
                     return sql
+        return self._emit_calls(source).format_table()
+
+    def _emit_calls(self, source: tree.FunctionSource) -> DerivedTable:
         table, values, lengths = DerivedTable(source.alias), [], []
         for call, field_types in source.calls:
             value = self._emit_scalar(call)
@@ -353,7 +366,7 @@ class QueryEmitter(ScalarEmitter):
         if source.has_ordinality:
             values.append(table.add_value(operations.build_ordinality(lengths)))
         self._sources[source.alias] = values
-        return table.format_table()
+        return table
 
     def _emit_series(self, alias: str, call: tree.FunctionCall) -> str | None:
         """Stream the values, which as a list would all be in memory, unless the bounds read other rows."""

@@ -16,7 +16,7 @@ from crossfeed.serving.sql.templates.table import (
     get_constant,
 )
 from crossfeed.serving.sql.values.calls import Call
-from crossfeed.serving.sql.values.expression import Expression
+from crossfeed.serving.sql.values.expression import Expression, Padding
 
 TEMPLATES = TemplateTable()
 
@@ -40,6 +40,8 @@ def _translate_like(call: Call, text: Expression, pattern: Expression) -> str:
         )
     subject = fold_case(text.sql)
     if match := _LITERAL_LIKE_PATTERN.fullmatch(pattern.constant or ""):
+        if isinstance(text.origin, Padding) and match[3] and not match[2].endswith(" "):
+            subject = fold_case(text.origin.stored_sql)  # The match cannot end in the padding.
         literal = quote_literal(re.sub(r"(?s)\\(.)", r"\1", match[2]))
         sql = _LITERAL_MATCHES.get((match[1], match[3]), "contains({}, {})").format(
             subject, fold_case(literal)

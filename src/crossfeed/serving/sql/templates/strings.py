@@ -7,6 +7,7 @@ from crossfeed.serving.errors import SqlState
 from crossfeed.serving.sql.templates.result_sizes import build_checked_pattern
 from crossfeed.serving.sql.templates.table import TemplateTable, build_error, format_sql, get_constant
 from crossfeed.serving.sql.values.calls import Call
+from crossfeed.serving.sql.values.comparison import build_equality_key
 from crossfeed.serving.sql.values.expression import Expression
 from crossfeed.serving.sql.values.text_format import format_text
 
@@ -32,7 +33,7 @@ TEMPLATES.add_patterns(
     {
         "textcat(text,text) byteacat(bytea,bytea)": "({0} || {1})",
         "text(bool)": "CAST({0} AS VARCHAR)",
-        "text(bpchar) rtrim(text)": "rtrim({0}, ' ')",
+        "rtrim(text)": "rtrim({0}, ' ')",
         "ltrim(text)": "ltrim({0}, ' ')",
         "btrim(text)": "trim({0}, ' ')",
         "rtrim(text,text)": "rtrim({0}, {1})",
@@ -63,6 +64,11 @@ def build_lower_case(sql: str) -> str:
 
 def _is_positive_constant(value: Expression) -> bool:
     return int(value.constant or 0) > 0
+
+
+@TEMPLATES.register("text(bpchar)")
+def _translate_char_cast(_: Call, value: Expression) -> str:
+    return build_equality_key(value)
 
 
 @TEMPLATES.register(
