@@ -83,7 +83,8 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [An exporter without the object store kept its lease](export/exporter-keeps-lease-without-store.md)
 - [An export's own files stopped it for good](export/leftover-files.md) *(superseded in part)*
 - [An exported table that had lost a file stayed unreadable](export/loses-a-file.md)
-- [A lost commit file silently took an export's readers back](export/lost-log-files.md)
+- [A lost commit file silently took an export's readers back](export/lost-log-files.md) *(superseded in part)*
+- [A stopped copy of a pipeline resumed its export, and one changed byte stopped the original's](export/stopped-copy-resumed-and-changed-bytes.md)
 - [The export wrote times in Arrow's text form](export/time-text.md)
 
 ## mongodb
@@ -159,6 +160,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [Conversions of JSON changed numbers](planner/json-conversions.md)
 - [A JSON key from a column was refused as a computed constant](planner/json-key-from-a-column.md) *(superseded in part)*
 - [A lambda that returns a plain `numeric` column was refused](planner/lambda-returns-numeric.md)
+- [A string literal was rounded to the scale of a `DECIMAL` beside it](planner/literals-beside-a-decimal.md)
 - [A search of a map compared a `citext` by its bytes](planner/map-search-ignores-source-type.md)
 - [A subquery could not name an outer table that is called like its own column](planner/outer-table-named-like-inner-column.md)
 - [A comparison of plain text beside a nested enum or citext was refused](planner/plain-field-beside-a-source-type.md)
@@ -285,11 +287,12 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ANS-19: the order of a sorted subquery was lost](serving/input-order.md)
 - [ANS-4: least and greatest compared intervals by field](serving/interval-extremum.md)
 - [A join failed if its key called a function of the gateway](serving/join-key-with-gateway-function.md)
+- [`LIMIT` over a lateral call was wrong for some calls, and slow for the others](serving/limit-over-a-lateral-call.md)
 - [One view returned another's rows](serving/long-view-names.md)
 - [NaN in a struct was sent as invalid JSON](serving/nested-nan-is-invalid-json.md)
 - [ANS-15: a DECIMAL in a list truncated the other numerics](serving/numeric-list-comparison.md)
 - [STOP-28: one user held up another](serving/one-user-holds-up-another.md)
-- [The elements of `unnest` on an unsorted view reached windows and aggregates out of order](serving/order-of-calls-on-a-view.md)
+- [The elements of `unnest` on an unsorted view reached windows and aggregates out of order](serving/order-of-calls-on-a-view.md) *(superseded in part)*
 - [A JDBC statement failed because a column's name held a parameter's value](serving/parameter-in-column-name.md)
 - [A paused PostgreSQL process blocked a query beyond its timeout](serving/paused-private-postgres.md)
 - [`percentile_disc(0.55)` returned the previous row](serving/percentile-disc-index.md)

@@ -54,3 +54,16 @@ def test_plan_of_version_1_is_outdated_only_with_a_bare_cast(stored_type, is_out
     encoded = msgspec.json.encode(plan).replace(b"AS INTEGER", f"AS {stored_type}".encode())
     definition = ViewDefinition("v", 1, "", (), msgspec.json.decode(encoded, type=type(plan)))
     assert has_outdated_plan(replace(definition, planner_version=1)) == is_outdated
+
+
+@pytest.mark.parametrize(
+    ("expression", "is_outdated"),
+    [("(document->'a')::DECIMAL(18,3)", True), ("amount = '1.005'", True), ("document->>'a'", False)],
+)
+def test_plan_of_version_1_is_outdated_where_no_cast_shows_the_rounding(expression, is_outdated):
+    """Version 1 stored a cast of JSON to a bare `numeric` as the first, and the second as it was written."""
+    table = build_table("db.t", "id BIGINT; amount DECIMAL(14,3); document JSON")
+    plan = plan_sql(f"SELECT {expression} AS value FROM db.t", [table])
+    encoded = msgspec.json.encode(plan).replace(b"1.005", b"'1.005'")
+    definition = ViewDefinition("v", 1, "", (), msgspec.json.decode(encoded, type=type(plan)))
+    assert has_outdated_plan(replace(definition, planner_version=1)) == is_outdated

@@ -17,6 +17,8 @@ from crossfeed.storage.records import ViewDefinition
 PLANNER_VERSION = 2
 # A stored plan has `FLOAT` for `real` too. A column's type follows an apostrophe, so it does not match.
 _BARE_CAST_PATTERN = re.compile(r'[ (.]"?(float\b|(numeric|decimal|dec)\b(?!"?\())', re.IGNORECASE)
+# Such a string was rounded to the scale of a `DECIMAL` beside it.
+_FRACTION_LITERAL_PATTERN = re.compile(r"'\s*[-+]?\d*(\.\d|[eE]-\d)")
 _NESTING_PATTERN = re.compile(r'\[]|list_value|list_pack|array_value|struct_|\brow"?\(')
 _MAX_ID_FACTOR = 1 << 16  # Each nested union multiplied the row ids by its number of inputs.
 
@@ -26,9 +28,17 @@ def has_outdated_plan(definition: ViewDefinition) -> bool:
         return False
     plan = definition.plan
     return (
-        bool(_BARE_CAST_PATTERN.search(repr(plan)))
+        _may_have_lost_digits(repr(plan))
         or _may_lack_padding(plan)
         or (definition.planner_version < 1 and _has_version_0_fault(plan))
+    )
+
+
+def _may_have_lost_digits(plan_text: str) -> bool:
+    return bool(
+        _BARE_CAST_PATTERN.search(plan_text)
+        or ("JSON" in plan_text and "AS DECIMAL(18, 3)" in plan_text)  # A bare cast of JSON was stored so.
+        or ("DECIMAL" in plan_text and _FRACTION_LITERAL_PATTERN.search(plan_text))
     )
 
 

@@ -224,12 +224,20 @@ class Binder:
         )
 
     def _convert_to_numerics(self, branches: Sequence[Query]) -> list[Query]:
-        """Convert each integer or `DECIMAL` output that is a plain `numeric` in another of `branches`."""
+        """Convert each integer or `DECIMAL` output that is a plain `numeric` in another of `branches`.
+
+        Where a branch has a float, the plain `numeric` is converted instead.
+        """
+
+        def convert_to_double(builder: TermBuilder, term: Term) -> Term:
+            return builder.build_term("CAST($1 AS DOUBLE)", term)
 
         def convert_term(builder: TermBuilder, term: Term) -> Term:
             return builder.build_term("numeric_input(CAST($1 AS VARCHAR))", term, source_type=NUMERIC)
 
         indexes = {i for b in branches for i, (_, v) in enumerate(b.outputs) if v.source_type == NUMERIC}
+        float_indexes = {i for i in indexes for b in branches if b.outputs[i][1].type in ("FLOAT", "DOUBLE")}
+        branches = [self._convert_outputs(b, list(float_indexes), convert_to_double) for b in branches]
         return [
             self._convert_outputs(
                 branch,

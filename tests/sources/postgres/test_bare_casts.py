@@ -38,6 +38,19 @@ def test_other_casts_keep_their_types(database):
     assert_same_results(database, expressions)
 
 
+@pytest.mark.parametrize(
+    ("column_type", "value"),
+    [("integer", "a::numeric"), ("numeric(9,0)", "a::numeric"), ("numeric(9,0)", "a")],
+)
+def test_string_literal_is_not_rounded_to_the_scale_of_a_decimal(database, column_type, value):
+    load_pairs(database, column_type, ["1", "-1", "2"])
+    templates = ["{} = '1.4'", "{} > ' -1.25 '", "'6e-1' >= {}", "{} IN ('1.4', '2')"]
+    templates += ["{} BETWEEN '1.4' AND '1.6'", "nullif({}, '1.4') IS NULL", "coalesce({}, '1.25') = 1.25"]
+    templates += ["greatest({}, '1.25') = 1.25", "CASE {} WHEN '1.4' THEN 1 END", "(ARRAY[{}, '1.25'])[2]"]
+    templates += ["CASE WHEN id < 0 THEN {} ELSE '1.25' END", "{} || '1.250'"]
+    assert_same_results(database, [template.format(value) for template in templates])
+
+
 def test_cast_of_json_keeps_the_digits(database):
     load_pairs(database, "jsonb", ['{"n": 0.12345678901234567890}', '{"n": 19.90}', "{}"])
     null = ("('null'::JSON)::numeric", "NULL")
@@ -59,6 +72,7 @@ def test_digits_pass_through_unions_groups_and_subqueries(database, column_type)
     source_rows = read_table(database.source, database.describe("pairs")).to_pylist()
     for sql in [
         "SELECT a::numeric AS n FROM pairs UNION ALL SELECT id::numeric FROM pairs",
+        "SELECT a::numeric AS n FROM pairs WHERE a::numeric = 12 UNION ALL SELECT id::float8 FROM pairs",
         "SELECT NULL::numeric AS n FROM pairs UNION SELECT b::numeric FROM pairs",
         "SELECT 0.5 AS n FROM pairs UNION SELECT b::numeric FROM pairs",
         "SELECT a::numeric AS n, sum(b::numeric) AS total FROM pairs GROUP BY a::numeric",

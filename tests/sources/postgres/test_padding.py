@@ -50,6 +50,8 @@ def test_functions_that_format_any_type_see_the_padding(database, column_type):
         "concat_ws('|', a, id, b)",
         "array_to_string(list, '|')",
         "to_json(a)",
+        "concat_ws(a, 'x', b)",
+        "format(a)",
     ]
     expressions += ["array_to_json(list)", "a || b", "concat(a::text, '|')", "concat(coalesce(a, 'x'), '|')"]
     expressions += [

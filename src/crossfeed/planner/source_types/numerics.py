@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Sequence
+from decimal import Decimal
 
 from crossfeed.model.types import SourceType, quote_literal
 from crossfeed.planner.source_types.terms import Term, TermBuilder, get_operator_name, replace_operands
@@ -13,6 +14,7 @@ STAND_IN_TYPE = "DECIMAL(38,0)"
 INTEGER_PATTERN = re.compile(r"U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)")
 FIXED_SCALE_PATTERN = re.compile(rf"{INTEGER_PATTERN.pattern}|DECIMAL\(\d+,\d+\)")
 
+_FRACTION_PATTERN = re.compile(r"\s*[-+]?(\d*\.\d+(e[-+]?\d\d?)?|\d+e-\d\d?)\s*", re.ASCII | re.IGNORECASE)
 _EXACT_TYPE_PATTERN = re.compile(rf'{FIXED_SCALE_PATTERN.pattern}|BIGNUM|VARCHAR|"NULL"')
 # By the operator's name and its number of operands.
 _TEMPLATES = {
@@ -57,6 +59,17 @@ def rewrite_arithmetic(builder: TermBuilder, node: Node, operands: list[Term]) -
     else:
         template = TO_DECIMAL
     return Term(replace_operands(node, convert_numerics(builder, operands, template)))
+
+
+def convert_fraction_literals(builder: TermBuilder, operands: list[Term]) -> list[Term]:
+    """Beside a `DECIMAL`, turn a literal such as `'1.25'` into a number. DuckDB rounds it to that scale."""
+    texts = [_FRACTION_PATTERN.fullmatch(term.literal_text or "") for term in operands]
+    if not any(texts) or not any(re.fullmatch(r"DECIMAL\(.*\)", builder.find_type(t)) for t in operands):
+        return operands
+    return [
+        builder.build_term(f"{Decimal(text[0]):f}") if text else term
+        for term, text in zip(operands, texts, strict=True)
+    ]
 
 
 def convert_numerics(builder: TermBuilder, operands: Sequence[Term], template: str) -> list[Term]:

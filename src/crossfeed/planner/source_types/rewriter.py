@@ -57,7 +57,15 @@ _LIST_SEARCHES = {"contains", "&&", "@>", "<@"} | {
 }
 _STRUCT_SEARCHES = {f"struct_{name}" for name in ("contains", "has", "position", "indexof")}
 _LIKE_OPERATORS = {"~~", "!~~", "~~*", "!~~*", "like_escape", "not_like_escape"}
-_FORMATTERS = {*json_numbers.CONSTRUCTORS, "concat_ws", "format", "printf", "array_to_string"}
+# The index of the first operand that each formats. A separator or a format string is converted to `text`.
+_FORMATTERS = dict.fromkeys((*json_numbers.CONSTRUCTORS, "array_to_string"), 0) | dict.fromkeys(
+    ("concat_ws", "format", "printf"), 1
+)
+# Besides comparisons, these convert their operands to one type.
+_UNIFIERS = {
+    *("OPERATOR_COALESCE", "CASE_EXPR", "ARRAY_CONSTRUCTOR"),
+    *("if", "nullif", "greatest", "least", "list_value"),
+}
 _SEARCHES = {"strpos", "instr"}
 _CITEXT_TEMPLATES = {
     "replace": r"regexp_replace($1, regexp_escape($2), replace($3, '\', '\\'), 'gi')",
@@ -112,6 +120,9 @@ class ExpressionRewriter:
         if bare_casts.is_numeric_cast(node):
             self.has_source_types = True
             return bare_casts.rewrite_numeric_cast(builder, node, operands[0])
+        if name.startswith("COMPARE_") or name in _UNIFIERS:
+            operands, original_operands = numerics.convert_fraction_literals(builder, operands), operands
+            self.has_source_types |= operands != original_operands
         if not any(term.source_type or term.reads_json for term in operands):
             return Term(replace_operands(node, operands), is_varchar=_returns_varchar(name, operands))
         self.has_source_types = True
@@ -124,7 +135,8 @@ class ExpressionRewriter:
         if name == "ARRAY_CONSTRUCTOR":
             node = builder.build_term(f"[{format_parameters(len(operands))}]", *operands).node
         if name in _FORMATTERS or (name == "concat" and not any(term.is_list for term in operands)):
-            operands = [convert_to_output_text(builder, term) for term in operands]
+            start = _FORMATTERS.get(name, 0)
+            operands[start:] = [convert_to_output_text(builder, term) for term in operands[start:]]
         if name in json_numbers.CONSTRUCTORS:
             operands = [
                 replace(builder.build_term("CAST($1 AS JSON)", term), reads_json=True)
