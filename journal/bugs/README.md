@@ -18,12 +18,13 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [The repair of a published view waited for a new view's scan](capture/repair-waits-for-a-new-view.md)
 - [ROW-8: one database was listed as several shards](capture/shards-of-one-database.md)
 - [A capture whose link to its source was cut silently kept its lease](capture/silent-cut-keeps-the-lease.md)
-- [A replaced URL kept its slot](capture/slot-at-a-replaced-url.md)
+- [A replaced URL kept its slot](capture/slot-at-a-replaced-url.md) *(superseded in part)*
 - [Slots of reordered URLs blocked capture, or stayed](capture/slots-after-a-reordering.md)
 - [LIMIT-9: a slow or lost capture kept its lease too long](capture/slow-route-to-source.md)
 - [Swapped shard URLs doubled one database's rows, and left two slots](capture/swapped-shard-urls.md)
 - [A takeover during the edit of a URL left the previous slot](capture/takeover-during-a-url-edit.md)
 - [ROW-40: views were repaired to whichever database a URL led to](capture/url-leads-to-another-database.md)
+- [A volume snapshot of a pipeline dropped the original's slot](capture/volume-snapshot-dropped-the-originals-slot.md)
 - [LIMIT-11 and LIMIT-12 in MongoDB, Valkey and Delta Lake (open)](capture/waits-and-repairs-of-stores.md)
 
 ## cluster

@@ -48,12 +48,14 @@ def test_slot_is_released_once_the_old_server_is_back(
         wait_for_sum(pipeline, 3)
         pipeline.wait_for(lambda: WARNING in pipeline.log_path.read_text())
         assert WARNING in pipeline.run_command("check")
+        pipeline.wait_for(lambda: WARNING in " ".join(run_command("status", path).stdout.split()))
     assert [stat.S_IMODE(item.stat().st_mode) for item in list_url_files(tmp_path)] == [0o600] * 2
     if releasing_command == "run":
         with pipeline:
             pipeline.wait_for_status("ids", "fresh")
             old_server.start()
             pipeline.wait_for(lambda: len(list_url_files(tmp_path)) == 1)
+            pipeline.wait_for(lambda: WARNING not in " ".join(pipeline.run_command("status").split()))
     else:
         result = run_command("drop", path, "--yes")
         assert (result.returncode, WARNING in result.stdout) == (1, True)
@@ -88,6 +90,45 @@ def test_copy_of_a_pipeline_keeps_the_slot_of_the_original(tmp_path, create_data
         assert "is not known on this node" in pipeline.log_path.read_text()
     assert run_command("drop", pipeline.config_path, "--yes").returncode == 0
     assert len(list_replication_objects(old_server.url)) == 2
+
+
+@pytest.mark.parametrize(
+    ("original_state", "command"), [("polling", "run"), ("stopped", "run"), ("stopped", "drop")]
+)
+def test_volume_snapshot_keeps_the_slot_of_the_original(
+    tmp_path, create_database, old_server, original_state, command
+):
+    """A snapshot keeps inodes. So it has the first directory, and the original continues in a copy."""
+    (snapshot_directory := tmp_path / "snapshot").mkdir()
+    with create_pipeline(snapshot_directory, old_server.url) as snapshot:
+        wait_for_sum(snapshot, 7)
+    directory = tmp_path / "original"
+    shutil.copytree(snapshot_directory, directory, ignore=shutil.ignore_patterns("cache"))
+    original = create_pipeline(directory, old_server.url)
+    if original_state == "polling":
+        text = original.config_path.read_text()
+        original.config_path.write_text(text.replace("urls =", "egress_cost_per_gb = 0.09\nurls ="))
+    write_url(snapshot_directory, create_database())
+    with original:
+        if original_state == "polling":
+            original.wait_for(lambda: "polling the log" in original.log_path.read_text())
+        else:
+            [(lsn,)] = execute_sql(old_server.url, "UPDATE orders SET id = 7 RETURNING pg_current_wal_lsn()")
+            sql = f"SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn > '{lsn}'"
+            original.wait_for(lambda: execute_sql(old_server.url, sql))
+            original.stop()
+        if command == "drop":
+            assert run_command("drop", snapshot.config_path, "--yes").returncode == 0
+        else:
+            with snapshot:
+                wait_for_sum(snapshot, 3)
+                snapshot.wait_for(lambda: len(list_url_files(snapshot_directory)) == 1)
+        assert execute_sql(old_server.url, "SELECT 1 FROM pg_replication_slots WHERE NOT temporary")
+        if original_state == "stopped":
+            original.start()
+        execute_sql(old_server.url, "INSERT INTO orders VALUES (1)")
+        wait_for_sum(original, 8)
+        assert original.read_generations("ids", "east") == [1]
 
 
 @pytest.mark.parametrize("new_password", ["first-secret", "second-secret"])

@@ -1,5 +1,7 @@
 # A replaced URL kept its slot
 
+> Superseded in part by [A volume snapshot of a pipeline dropped the original's slot](volume-snapshot-dropped-the-originals-slot.md).
+
 Replaces [abandoned-slots.md](abandoned-slots.md)
 
 **Problem.** Only the memory of a running capture knew the previous URL, and it tried the drop once. So a URL that was replaced during a stop, or while its server was down,

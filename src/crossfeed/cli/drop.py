@@ -249,7 +249,7 @@ def _release_shards(
                 connector.drop()
                 if record and (previous := create_previous_source(connector, record)):
                     previous.drop()
-                if messages := PreviousLogs(url_files, connector).release_all(connector):
+                if messages := PreviousLogs(url_files, connector).release_all(connector, record):
                     raise TransientError("\n  ".join(messages))
             elif record and record.checkpoint:
                 raise ConfigError(

@@ -77,6 +77,7 @@ class CaptureStatus(msgspec.Struct, frozen=True):
         forwarded_cost: The same for the bytes from capture to the rest of the pipeline. Only one of the two
             is billed: this one if capture runs in the source's network.
         wait: What capture has long been waiting for.
+        warnings: The previous URLs that may still have a replication slot.
     """
 
     source: str
@@ -94,6 +95,7 @@ class CaptureStatus(msgspec.Struct, frozen=True):
     forwarded_cost: float
     wait: str | None = None
     last_repair: RepairSummary | None = None
+    warnings: tuple[str, ...] = ()
 
 
 class ExportStatus(msgspec.Struct, frozen=True):

@@ -170,6 +170,7 @@ class StatusSampler:
                 compute_cost(totals["forwarded_byte_count"], cost_per_gb),
                 report.wait if report else None,
                 report.record.last_repair if report else None,
+                report.warnings if report else (),
             )
 
 

@@ -118,7 +118,8 @@ def _list_errors(status: PipelineStatus) -> Iterator[tuple[str, str | None]]:
 
 def _list_warnings(status: PipelineStatus) -> Iterator[tuple[str, str | None]]:
     yield "definitions", status.definitions_problem
-    yield from ((f"source {item.source}/{item.shard}", item.wait) for item in status.sources)
+    for item in status.sources:
+        yield from ((f"source {item.source}/{item.shard}", text) for text in (item.wait, *item.warnings))
     for view in status.views:
         yield f"view {view.name}", view.load_message
         for report in view.access:

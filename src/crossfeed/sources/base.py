@@ -478,5 +478,8 @@ class Source(ABC, Generic[ConfigT]):
         With `keeps_other_databases`, what has a server-wide name stays unless it is in the URL's database.
         """
 
-    def drop_inactive_log(self) -> None:
-        """Like `drop` for the URL's database, but raise `TransientError` while a process reads the log."""
+    def drop_inactive_log(self, max_offset: int | None) -> None:
+        """Like `drop` for the URL's database, but raise `TransientError` while a process reads the log.
+
+        A log that has been acknowledged beyond `max_offset` belongs to a copy of the pipeline, and stays.
+        """

@@ -430,6 +430,7 @@ class CaptureRecord(msgspec.Struct, frozen=True):
         awaited_shards: Their captures must compare their servers with `locations` before a new log starts.
         compared_locations: Those of the shards that awaited this one before `locations` were fetched.
         unknown_lag_cause: See `Cursor`.
+        last_offsets: By `database_id`, the `collect_last_offsets` of the last new log or edit of the URL.
     """
 
     writer: int
@@ -452,6 +453,14 @@ class CaptureRecord(msgspec.Struct, frozen=True):
     awaited_shards: frozenset[int] = frozenset()
     compared_locations: frozenset[str] = frozenset()
     last_repair: RepairSummary | None = None
+    last_offsets: dict[str, int] = {}
+
+    def collect_last_offsets(self) -> dict[str, int]:
+        """Return, by `database_id`, an offset that no slot of this pipeline has been advanced beyond."""
+        if not (self.checkpoint and self.database_id):
+            return self.last_offsets
+        offset = max(self.checkpoint.position.offset, self.last_offsets.get(self.database_id, 0))
+        return self.last_offsets | {self.database_id: offset}
 
     def find_backfill(self, build: int, table_name: str, repair_number: int = 0) -> Backfill | None:
         return next((item for item in self.backfills if item.matches(build, table_name, repair_number)), None)

@@ -89,10 +89,19 @@ def verify_identity(
 
 def store_database_id(source: Source, database_id: str, record: OwnedRecord[CaptureRecord]) -> None:
     """Call once a session has opened, since until then the previous database's log can still continue."""
-    digest = digest_url(source.context.url)
-    _write_if_changed(
-        record, replace(record.value, database_id=database_id, url_digest=digest, awaited_shards=frozenset())
+    value = replace(
+        record.value,
+        database_id=database_id,
+        url_digest=digest_url(source.context.url),
+        awaited_shards=frozenset(),
+        last_offsets=get_last_offsets(source.context.url, record.value),
     )
+    _write_if_changed(record, value)
+
+
+def get_last_offsets(url: str, record: CaptureRecord) -> dict[str, int]:
+    """Return the `CaptureRecord.last_offsets` that apply to the slots at other URLs than `url`."""
+    return record.collect_last_offsets() if is_url_edited(url, record) else record.last_offsets
 
 
 def _write_if_changed(record: OwnedRecord[CaptureRecord], value: CaptureRecord) -> None:

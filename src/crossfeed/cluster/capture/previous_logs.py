@@ -3,6 +3,9 @@
 A URL is stored before a session can create a slot there, and deleted once none of its servers has an obsolete
 one. A slot is obsolete only while a session is open in another database or on another server. Until then, its
 log can still continue.
+
+A volume snapshot has the same files and pipeline id. So a slot stays once it is past the last checkpoint that
+this pipeline had in its database, since only another pipeline can have advanced it.
 """
 
 import logging
@@ -10,7 +13,7 @@ import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 
-from crossfeed.cluster.capture.identity import create_source_at, digest_url, is_other_server
+from crossfeed.cluster.capture.identity import create_source_at, digest_url, get_last_offsets, is_other_server
 from crossfeed.cluster.capture.url_files import StoredUrl, UrlFiles
 from crossfeed.config.sources import PostgresConfig
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
@@ -39,7 +42,7 @@ class PreviousLogs:
         self._known_urls = frozenset([*source.context.config.urls, *earlier_urls])
         self._urls = files.read_urls("captured")
         self._last_registration: tuple[str, frozenset[str]] | None = None
-        self._logged_messages: dict[str, str] = {}
+        self._failures: dict[str, str] = {}
         self._lock = threading.Lock()  # Held during a drop, so that no session opens on that server.
 
     def register_url(self, source: Source, record: CaptureRecord) -> None:
@@ -73,14 +76,15 @@ class PreviousLogs:
             )
         for digest in self._files.read_urls("configured").keys() - {digest_url(source.context.url)}:
             self._files.delete_url(digest, "configured")
-        has_ended = threading.Event()
+        has_ended, last_offsets = threading.Event(), get_last_offsets(source.context.url, record)
 
         def drop_if_obsolete(server: Source) -> None:
-            if server.fetch_identity([]).database_id != database_id or is_other_server(server, source):
+            previous_id = server.fetch_identity([]).database_id
+            if previous_id != database_id or is_other_server(server, source):
                 with self._lock:
                     if has_ended.is_set():
                         raise TransientError("capture is reconnecting")
-                    server.drop_inactive_log()
+                    server.drop_inactive_log(last_offsets.get(previous_id))
 
         def release_until_done() -> None:
             delay = _FIRST_RETRY_DELAY
@@ -96,13 +100,20 @@ class PreviousLogs:
         finally:
             has_ended.set()
 
-    def release_all(self, source: Source) -> list[str]:
+    def release_all(self, source: Source, record: CaptureRecord | None) -> list[str]:
         """Call after `source.drop`. Return a message for each URL that may still have a slot."""
+        last_offsets = record.collect_last_offsets() if record else {}
+
+        def drop_log(server: Source) -> None:
+            server.drop_inactive_log(last_offsets.get(server.fetch_identity([]).database_id))
+
         self._delete_url(digest_url(source.context.url))
         self._last_registration = None
-        return self._release_urls(
-            source, frozenset(), lambda server: server.drop_inactive_log(), threading.Event()
-        )
+        return self._release_urls(source, frozenset(), drop_log, threading.Event())
+
+    def list_failures(self) -> tuple[str, ...]:
+        """Return the last message of each URL that has not been released."""
+        return tuple(self._failures.copy().values())
 
     def describe_urls(self, source: Source) -> list[str]:
         """Return a message for each stored URL other than that of `source`."""
@@ -147,16 +158,18 @@ class PreviousLogs:
                     self._delete_url(digest)
                     continue
             failures.append(f"{self._describe_url(source, digest)} ({'; '.join(causes)})")
-            if self._logged_messages.get(digest) != failures[-1]:
-                self._logged_messages[digest] = failures[-1]
+            if self._failures.get(digest) != failures[-1]:
+                self._failures[digest] = failures[-1]
                 _logger.error("%s", failures[-1])
         return failures
 
     def _store_url(self, digest: str, stored: StoredUrl) -> None:
         self._urls[digest] = stored
+        self._failures.pop(digest, None)
         self._files.write_url(digest, stored, "captured")
 
     def _delete_url(self, digest: str) -> None:
         self._urls.pop(digest, None)
+        self._failures.pop(digest, None)
         self._files.delete_url(digest, "captured")
         self._files.delete_url(digest, "configured")

@@ -209,6 +209,7 @@ def abandon_log(record: CaptureRecord, cause: str) -> CaptureRecord:
         ),
         first_generation=record.checkpoint.position.generation + 1,
         gap_cause=cause,
+        last_offsets=record.collect_last_offsets(),
         table_gaps={},
         table_errors={},
         corrected_offsets={},

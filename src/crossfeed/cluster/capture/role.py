@@ -375,11 +375,16 @@ class _ActiveCapture:
         if record.checkpoint is None:
             return
         record = replace(
-            record, writer=record.writer + 1, backfills=(), locations=frozenset(), database_id=""
+            record,
+            writer=record.writer + 1,
+            backfills=(),
+            locations=frozenset(),
+            database_id="",
+            last_offsets=record.collect_last_offsets(),
         )
         self._record.write(record)
         self._source.drop()
-        self._previous_logs.release_all(self._source)
+        self._previous_logs.release_all(self._source, record)
         self._record.write(abandon_log(record, "no view read the source for a time"))
         _logger.info("no view reads %s, so its log has been released", self._source.context.label)
 
@@ -411,6 +416,7 @@ class _ActiveCapture:
                     wait=self._wait_message,
                     unreadable_object_names=self._suspensions.list_unreadable_objects(),
                     catalog_revision=self._views.catalog_revision,
+                    warnings=self._previous_logs.list_failures(),
                 )
             )
 

@@ -104,6 +104,7 @@ class CaptureReport(_Message, frozen=True):
         wait: What capture has long been waiting for, without an error.
         unreadable_object_names: The objects of views that a repair has found missing or corrupt.
         catalog_revision: No session that has written to `record` followed a later catalog.
+        warnings: The previous URLs that may still have a replication slot.
     """
 
     shard_id: ShardId
@@ -117,6 +118,7 @@ class CaptureReport(_Message, frozen=True):
     wait: str | None = None
     unreadable_object_names: tuple[str, ...] = ()
     catalog_revision: int = 0
+    warnings: tuple[str, ...] = ()
 
 
 class ReadViews(_Message, frozen=True):

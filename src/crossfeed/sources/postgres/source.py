@@ -1,10 +1,10 @@
 """The connector's entry point."""
 
+import logging
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import closing, contextmanager
 
 from crossfeed.config.sources import PostgresConfig
-from crossfeed.model.errors import TransientError
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, SessionRequest, Source, SourceSession
@@ -17,7 +17,7 @@ from crossfeed.sources.postgres.client.url_secrets import redact_url, restore_ur
 from crossfeed.sources.postgres.failover.hosts import list_server_urls
 from crossfeed.sources.postgres.failover.synchronous_standby import list_standby_warnings
 from crossfeed.sources.postgres.log.replication import check_replication_connection
-from crossfeed.sources.postgres.log.slot import drop_slot, is_slot_active
+from crossfeed.sources.postgres.log.slot import drop_slot, try_drop_unused_slot
 from crossfeed.sources.postgres.prerequisites import check_prerequisites, list_warnings
 from crossfeed.sources.postgres.reads.checksums import PostgresChecksums
 from crossfeed.sources.postgres.reads.held_snapshots import HistoryLimits
@@ -32,6 +32,7 @@ from crossfeed.sources.postgres.values.kernels import compile_kernels
 from crossfeed.sources.postgres.values.results import compile_result_kernel
 
 _SLOT_NAMES_QUERY = "SELECT slot_name FROM pg_replication_slots WHERE database = current_database()"
+_logger = logging.getLogger(__name__)
 
 
 class PostgresSource(Source[PostgresConfig]):
@@ -130,11 +131,18 @@ class PostgresSource(Source[PostgresConfig]):
             drop_slot(connection, keeps_other_databases)
             drop_publication(connection)
 
-    def drop_inactive_log(self) -> None:
+    def drop_inactive_log(self, max_offset: int | None) -> None:
         with self._connect() as connection:
-            if is_slot_active(connection):
-                raise TransientError(f"replication slot {get_object_name(self.context)} is in use")
-        self.drop(keeps_other_databases=True)
+            if try_drop_unused_slot(connection, max_offset):
+                drop_publication(connection)
+            else:
+                _logger.warning(
+                    "replication slot %s at a previous URL of %s stays, because another copy of this "
+                    "pipeline has advanced it. If that copy no longer exists, drop the slot and its "
+                    "publication",
+                    get_object_name(self.context),
+                    self.context.label,
+                )
 
     def _list_shards(self, names_query: str) -> list[int]:
         prefix = get_object_name(self.context).rpartition("_")[0]

@@ -20,6 +20,12 @@ def get_object_name(context: ShardContext) -> str:
     return f"crossfeed_{context.pipeline_id}_{source}_{context.shard}"
 
 
+def get_copy_prefix(context: ShardContext) -> str:
+    """Return how the names of the temporary copies of the shard's slot start."""
+    digest = hashlib.sha256(get_object_name(context).encode()).hexdigest()[:8]
+    return f"crossfeed_{context.pipeline_id}_copy_{digest}"
+
+
 def format_table_name(schema: str, table: str) -> str:
     """Return the canonical name, in which only an identifier with a dot or a quote is quoted."""
     parts = [table] if schema == DEFAULT_SCHEMA else [schema, table]

@@ -15,7 +15,7 @@ from crossfeed.sources.postgres.client.connection import (
     RESPONSE_TIMEOUT_SECONDS,
     Connection,
 )
-from crossfeed.sources.postgres.client.names import get_object_name
+from crossfeed.sources.postgres.client.names import get_copy_prefix, get_object_name
 from crossfeed.sources.postgres.client.transactions import format_lsn, parse_lsn
 
 _SLOT_SELECTION = (
@@ -118,6 +118,28 @@ def is_slot_active(connection: Connection) -> bool:
     """Return whether a server process holds the slot in this database."""
     parameters = [get_object_name(connection.context), True]
     return bool(connection.query(f"SELECT 1 {_SLOT_SELECTION} AND active", parameters))
+
+
+def try_drop_unused_slot(connection: Connection, max_lsn: int | None) -> bool:
+    """Drop the slot in this database, unless it is past `max_lsn`. Return whether there is none now.
+
+    Raise `TransientError` while it is streamed or polled. That reader may be a dead connection of this
+    pipeline, or another pipeline with its id. Only the latter advances, so it gets a commit to advance past.
+    """
+    name = get_object_name(connection.context)
+    rows = connection.query(
+        "SELECT confirmed_flush_lsn::text, active OR EXISTS (SELECT FROM pg_replication_slots "
+        f"WHERE starts_with(slot_name, %s) AND database = current_database()) {_SLOT_SELECTION}",
+        [get_copy_prefix(connection.context), name, True],
+    )
+    for confirmed_lsn, is_in_use in rows:
+        if max_lsn is not None and confirmed_lsn and parse_lsn(confirmed_lsn) > max_lsn:
+            return False
+        if is_in_use:
+            connection.query("SELECT pg_current_xact_id()")
+            raise TransientError(f"replication slot {name} is in use")
+        connection.query("SELECT pg_drop_replication_slot(%s)", [name])
+    return True
 
 
 def release_slot(connection: Connection, keeps_other_databases: bool = False) -> None:

@@ -15,7 +15,7 @@ import time
 from crossfeed.model.errors import TransientError
 from crossfeed.sources.postgres.client.connection import Connection, ConnectionPool
 from crossfeed.sources.postgres.client.copy_stream import COPY_HEADER_SIZE, CopyStream
-from crossfeed.sources.postgres.client.names import get_object_name
+from crossfeed.sources.postgres.client.names import get_copy_prefix, get_object_name
 from crossfeed.sources.postgres.client.transactions import format_lsn, parse_lsn
 from crossfeed.sources.postgres.log.pgoutput import STREAM_START, LogPart, Messages
 from crossfeed.sources.postgres.log.projection import Projection
@@ -68,7 +68,7 @@ class SlotCopy:
 
     def __init__(self, pool: ConnectionPool, original: "SlotCopy | None") -> None:
         self.has_reached_range = threading.Event()
-        self._name = f"crossfeed_{pool.context.pipeline_id}_copy_{secrets.token_hex(8)}"
+        self._name = get_copy_prefix(pool.context) + secrets.token_hex(8)
         self._publication = get_object_name(pool.context)
         self.connection = pool.connect()
         try:
