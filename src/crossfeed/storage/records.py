@@ -191,7 +191,7 @@ class Catalog(msgspec.Struct, frozen=True):
 
     `applied` is None in a new pipeline, and in one of format 1 until a coordinator has supplied it.
     `reloaded_views` were dropped to be loaded from their sources, so their next builds get no origin builds.
-    `position_scopes` are, by view name, those of its last build. They outlast the view.
+    `position_scopes` are, by view name or by the key of an export, those of its last build. They outlast it.
     """
 
     definitions: tuple[ViewDefinition, ...] = ()
@@ -431,6 +431,7 @@ class CaptureRecord(msgspec.Struct, frozen=True):
         compared_locations: Those of the shards that awaited this one before `locations` were fetched.
         unknown_lag_cause: See `Cursor`.
         last_offsets: By `database_id`, the `collect_last_offsets` of the last new log or edit of the URL.
+        previous_url_digests: The URLs whose slots the active capture has yet to release, for its successor.
     """
 
     writer: int
@@ -454,6 +455,7 @@ class CaptureRecord(msgspec.Struct, frozen=True):
     compared_locations: frozenset[str] = frozenset()
     last_repair: RepairSummary | None = None
     last_offsets: dict[str, int] = {}
+    previous_url_digests: frozenset[str] = frozenset()
 
     def collect_last_offsets(self) -> dict[str, int]:
         """Return, by `database_id`, an offset that no slot of this pipeline has been advanced beyond."""

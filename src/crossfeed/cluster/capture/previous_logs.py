@@ -50,8 +50,11 @@ class PreviousLogs:
         url, last_digest = source.context.url, record.url_digest
         self._known_urls |= set(source.context.config.urls)
         with self._lock:
+            configured_urls = self._files.read_urls("configured")
+            for digest in (record.previous_url_digests & configured_urls.keys()) - self._urls.keys():
+                self._store_url(digest, configured_urls[digest])  # Another node has not released it.
             if record.source_type == "postgres" and last_digest not in self._urls:
-                if stored := self._files.read_urls("configured").get(last_digest):
+                if stored := configured_urls.get(last_digest):
                     self._store_url(last_digest, stored)
                 elif last_url := {digest_url(item): item for item in self._known_urls}.get(last_digest):
                     with suppress(ConfigError):
@@ -93,7 +96,7 @@ class PreviousLogs:
                     return
                 delay = min(2 * delay, _MAX_RETRY_DELAY)
 
-        if self._list_previous_urls(source):
+        if self.list_previous_urls(source):
             threading.Thread(target=release_until_done, name="previous-logs", daemon=True).start()
         try:
             yield
@@ -117,9 +120,10 @@ class PreviousLogs:
 
     def describe_urls(self, source: Source) -> list[str]:
         """Return a message for each stored URL other than that of `source`."""
-        return [self._describe_url(source, digest) for digest in self._list_previous_urls(source)]
+        return [self._describe_url(source, digest) for digest in self.list_previous_urls(source)]
 
-    def _list_previous_urls(self, source: Source) -> dict[str, StoredUrl]:
+    def list_previous_urls(self, source: Source) -> dict[str, StoredUrl]:
+        """Return the stored URLs other than that of `source`, by digest."""
         urls = self._urls.copy()
         urls.pop(digest_url(source.context.url), None)
         return urls
@@ -140,7 +144,7 @@ class PreviousLogs:
     ) -> list[str]:
         """Try each server of each previous URL once, and return the failures."""
         failures = []
-        for digest, stored in self._list_previous_urls(source).items():
+        for digest, stored in self.list_previous_urls(source).items():
             previous_url = _create_slot_source(source, stored.url).restore_url(self._known_urls)
             server_urls = _create_slot_source(source, previous_url).list_server_urls()
             causes = []

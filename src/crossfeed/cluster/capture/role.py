@@ -264,6 +264,7 @@ class _ActiveCapture:
             while True:
                 self._lease.check()
                 change_count = self._totals.change_count
+                session.previous_url_digests = frozenset(self._previous_logs.list_previous_urls(self._source))
                 session.capture_batch(interval, views)
                 if probe := session.last_probe:  # The batch shows that the probed server has this log.
                     self._heads.add_observation(probe[0], HeadRead(*probe[1]))

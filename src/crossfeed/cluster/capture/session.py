@@ -121,6 +121,7 @@ class CaptureSession:
         self._shard_id = ShardId(source.context.source_name, source.context.shard)
         self._store = MeteredObjectStore(store, totals.meter)
         self._record = record
+        self.previous_url_digests = record.value.previous_url_digests
         self._repair_counter = RepairCounter(self._shard_id, get_time)
         self._has_checkpoint = False
         self._pending_gaps: dict[str, str] = {}
@@ -230,7 +231,8 @@ class CaptureSession:
         while self._head_probes and self._head_probes[0][1] <= offset:
             self._reached_probe_at, _, cause = self._head_probes.popleft()
             self._complete_at = self._convert_to_coordinator_time(self._reached_probe_at)
-        record = replace(record, unknown_lag_cause=self.source_session.describe_unknown_lag() or cause)
+        cause = self.source_session.describe_unknown_lag() or cause
+        record = replace(record, unknown_lag_cause=cause, previous_url_digests=self.previous_url_digests)
         if not self._has_checkpoint:
             self.requests = [item for item in self.requests if item.table.name not in record.table_errors]
             record = add_backfills(record, self._shard_id, self.requests)
