@@ -1,5 +1,7 @@
 # A ClickHouse table that changed back hid its change from a poll
 
+> Superseded in part by [One busy ClickHouse Log table held its joins](busy-log-table-held-its-joins.md).
+
 Replaces [clickhouse-table-changes-back-first-attempt.md](clickhouse-table-changes-back-first-attempt.md)
 
 **Problem:** A writer cleared a flag in one table, reloaded another, and set the flag again. 4 of 41 `fresh` versions joined the set flag with the

@@ -156,9 +156,18 @@ def test_tables_whose_writes_never_pause_hold_no_view(database, monkeypatch):
         assert not error_keys
 
 
-def test_one_table_whose_writes_never_pause_holds_no_view(database, monkeypatch):
-    database.create_joined_tables(MERGE_TREE)
-    statement = "UPDATE rates SET rate = rate + 1 WHERE true"
+@pytest.mark.parametrize(
+    ("engines", "statement"),
+    [
+        ([MERGE_TREE], "UPDATE rates SET rate = rate + 1 WHERE true"),
+        *(
+            (engines, "INSERT INTO rates (id) SELECT max(id) + 1 FROM rates")
+            for engines in (["Log", MERGE_TREE], ["StripeLog", "TinyLog"], ["Memory", "Log"])
+        ),
+    ],
+)
+def test_one_table_whose_writes_never_pause_holds_no_view(database, monkeypatch, engines, statement):
+    database.create_joined_tables(*engines)
     with database.follow(["constant", "rates", "zones"]) as replica:
         database.execute(statement)
         with write_during_interval(database, monkeypatch, [statement]):

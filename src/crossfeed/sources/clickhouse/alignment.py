@@ -10,7 +10,8 @@ Equal rows prove nothing, since a table can change back. A table is *constant* t
 - Log family: it has equal rows before and after. It is append-only while the query's lock blocks TRUNCATE.
 - Memory: never, because a mutation leaves no trace.
 
-A snapshot in the interval has coexisted with every constant table.
+A snapshot in the interval has coexisted with every constant table. The Log family has no snapshot before its
+scan, so the diff of such a table is a scalar subquery in the interval.
 """
 
 from collections import defaultdict
@@ -55,15 +56,15 @@ class AlignmentQuery:
             # This takes the table's lock and snapshot, and is analyzed much faster than a diff.
             reference = self._build_branch(None, f"SELECT 1 FROM {table.row_source} AND false")
             digest = self._build_digest_branch(index, diff.digest_query)
+            changes = [self._build_diff_branch(name)] if name in self._changing_names else []
             if table.is_memory:
-                during.append(digest)
+                during += changes or [digest]
             elif table.is_merge_tree:
                 during.append(reference)
+                after += changes or [digest]
             else:
                 before += [reference, self._build_digest_branch(index, f"SELECT ({diff.digest_query})")]
-            if name in self._changing_names:
-                after.append(self._build_branch(1 + self._changing_names.index(name), diff.build_query()))
-            elif not table.is_memory:
+                during += changes
                 after.append(digest)
         has_merge_tree = any(diff.catalog_table.is_merge_tree for diff in self._diffs.values())
         sources = list(_MARKER_COLUMNS) if has_merge_tree else ["tables"]
@@ -86,13 +87,16 @@ class AlignmentQuery:
         observed_names, constant_names = set(), set()
         for index, (name, diff) in enumerate(self._diffs.items()):
             has_same_engine = values["before tables", index] and values["after tables", index]
-            if name not in digests or not has_same_engine or not values[_DIGEST, index] <= {digests[name]}:
+            if name not in digests or not has_same_engine:
                 continue
-            if all(
+            table, has_same_rows = diff.catalog_table, values[_DIGEST, index] <= {digests[name]}
+            has_same_markers = all(
                 values[f"before {key}", index] == values[f"after {key}", index] for key in _MARKER_COLUMNS
-            ):
-                constant_names.update([] if diff.catalog_table.is_memory else [name])
-            if name in constant_names or diff.catalog_table.is_merge_tree or diff.catalog_table.is_memory:
+            )
+            if has_same_rows and has_same_markers and not table.is_memory:
+                constant_names.add(name)
+            has_snapshot = has_same_rows and (table.is_merge_tree or table.is_memory)
+            if has_snapshot or name in constant_names or name in self._changing_names:
                 observed_names.add(name)
         return observed_names, constant_names
 
@@ -100,6 +104,13 @@ class AlignmentQuery:
         values = (value if index == column_index else "[]" for index in range(1 + len(self._changing_names)))
         columns = ", ".join(f"{value} AS _crossfeed_result_{index}" for index, value in enumerate(values))
         return f"SELECT {columns} FROM ({source})"
+
+    def _build_diff_branch(self, name: str) -> str:
+        diff, column_index = self._diffs[name], 1 + self._changing_names.index(name)
+        if diff.catalog_table.is_merge_tree or diff.catalog_table.is_memory:
+            return self._build_branch(column_index, diff.build_query())
+        rows = f"(SELECT groupArray(tuple(*)) FROM ({diff.build_query()}))"
+        return self._build_branch(column_index, "SELECT 1", rows)
 
     def _build_digest_branch(self, index: int, source: str) -> str:
         value = f"[('{_DIGEST}', toUInt64({index}), assumeNotNull(tuple(*).1))]"
