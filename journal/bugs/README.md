@@ -21,6 +21,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A replaced URL kept its slot](capture/slot-at-a-replaced-url.md) *(superseded in part)*
 - [Slots of reordered URLs blocked capture, or stayed](capture/slots-after-a-reordering.md)
 - [LIMIT-9: a slow or lost capture kept its lease too long](capture/slow-route-to-source.md)
+- [A standby capture forgot a replaced URL whose server was down](capture/standby-forgot-a-replaced-url.md)
 - [Swapped shard URLs doubled one database's rows, and left two slots](capture/swapped-shard-urls.md)
 - [A takeover during the edit of a URL left the previous slot](capture/takeover-during-a-url-edit.md)
 - [ROW-40: views were repaired to whichever database a URL led to](capture/url-leads-to-another-database.md)
@@ -420,6 +421,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 
 ## warehouses
 
+- [One busy ClickHouse Log table held its joins](warehouses/busy-log-table-held-its-joins.md)
 - [STOP-33: `DateTime64(7)` and `DateTime64(8)` outside 1677 to 2262](warehouses/clickhouse-datetime64-range.md)
 - [ROW-22: a ClickHouse Decimal beyond its precision counted as 0](warehouses/clickhouse-decimal-overflow.md)
 - [A ClickHouse enum label that is not UTF-8 ended `crossfeed run`](warehouses/clickhouse-enum-label-not-utf8.md)
@@ -428,7 +430,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ROW-36: a ClickHouse poll could reach a late replica](warehouses/clickhouse-late-replica.md)
 - [ClickHouse replicas passed as shards at the first start after an upgrade](warehouses/clickhouse-replicas-at-first-start.md)
 - [A ClickHouse table that changes back hides its change from a poll](warehouses/clickhouse-table-changes-back-first-attempt.md) *(superseded)*
-- [A ClickHouse table that changed back hid its change from a poll](warehouses/clickhouse-table-changes-back.md)
+- [A ClickHouse table that changed back hid its change from a poll](warehouses/clickhouse-table-changes-back.md) *(superseded in part)*
 - [ROW-37: a ClickHouse poll joined states that never coexisted](warehouses/clickhouse-tables-read-in-turn.md)
 - [A ClickHouse profile with `read_overflow_mode = 'break'` gave a wrong view](warehouses/clickhouse-truncated-scan.md)
 - [A copied ClickHouse join started at an unaligned poll](warehouses/copied-join-starts-at-an-unaligned-poll.md)
@@ -440,7 +442,8 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [Delta statistics hid error cells from a pushed condition](warehouses/delta-pruning-skips-error-cells.md)
 - [ROW-27: a recreated Delta table went back within one generation](warehouses/delta-recreated-table.md)
 - [STOP-2: a retyped Delta column stopped its source](warehouses/delta-retyped-column.md)
-- [The position of a view that was edited to another Delta table decreased](warehouses/delta-view-edited-to-another-table.md)
+- [The position of a view that was edited to another Delta table decreased](warehouses/delta-view-edited-to-another-table.md) *(superseded in part)*
 - [DOC-2: the manual disagreed on dropped ClickHouse and Delta tables](warehouses/dropped-warehouse-tables.md)
+- [A Delta view's generation differed from its export's, and fell after a cluster's upgrade](warehouses/generation-after-a-rename-or-an-upgrade.md)
 - [Many maps with a repeated key held up their source for minutes](warehouses/many-error-cells-stall-source.md)
 - [STOP-2: a map with a repeated key stopped a Delta or ClickHouse source](warehouses/map-duplicate-key.md)

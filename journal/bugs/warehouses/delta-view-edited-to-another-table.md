@@ -1,5 +1,7 @@
 # The position of a view that was edited to another Delta table decreased
 
+> Superseded in part by [A Delta view's generation differed from its export's](generation-after-a-rename-or-an-upgrade.md).
+
 Replaces [delta-edit-lowers-the-position.md](delta-edit-lowers-the-position.md)
 
 **Problem:** The position of a view with one Delta table is the bare version. After an edit from a table at version 3 to one at version 2, `(generation, position)` went from `(1, 3)` to `(1, 2)`.

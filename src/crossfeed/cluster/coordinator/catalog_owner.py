@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from crossfeed.catalog.damaged_builds import read_damaged_builds, replace_damaged_builds
 from crossfeed.catalog.outdated_plans import PLANNER_VERSION
+from crossfeed.catalog.position_scopes import assign_position_scopes
 from crossfeed.catalog.reconciliation import is_planned_from, prune_catalog, reconcile_catalog
 from crossfeed.catalog.table_growth import find_outgrown_builds
 from crossfeed.cluster.configuration.reload import ConfigWatcher
@@ -48,7 +49,9 @@ class CatalogOwner:
         self._request_errors = RepeatedErrorLog("new definitions are waiting")
         views = read_view_snapshot(storage.metadata)
         self._record = OwnedRecord(storage.metadata, CATALOG_KEY, views.catalog, views.catalog_revision)
-        watcher.adopt_definitions(views.catalog.applied)
+        config = watcher.adopt_definitions(views.catalog.applied)
+        if (catalog := assign_position_scopes(views.catalog, config)) != views.catalog:
+            self._record.write(catalog)  # After an upgrade. A pending build must not open without its scopes.
         self._first_request = self._create_first_request()
 
     @property
