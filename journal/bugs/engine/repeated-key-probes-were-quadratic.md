@@ -20,6 +20,9 @@ Deduplicating only in `KeyCoverage`, as first proposed, leaves the first cause i
 | 30,000 | 2.5 s | 4 ms |
 | 100,000 | 29.7 s | 13 ms |
 
+End to end, with a million orders and a million customers in PostgreSQL, `access = "lookup"` and two workers on four shared cores, an `UPDATE` that moves 300,000
+orders to an unreferenced customer was served 0.69, 0.81 and 0.91 s after its commit. Release 0.3.0 took 134 s in one run, beside other tests. The rows were exact in both.
+
 Uniform probes of 2 million rows took at best 166 ns a key before and 175 ns after, in 15 runs each on a busy machine, whose runs varied by far more.
 
 **Not quadratic by mistake.** The other callers of `has_match` pass distinct keys, or have a condition that depends on both rows. Those test every pair of a key, which is the known cost of
