@@ -2,11 +2,19 @@
 
 import json
 import shutil
+import time
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import pyarrow as pa
 import urllib3
+from msgspec.structs import replace
 
+from crossfeed.cluster.capture.repair_counter import RepairCounter
+from crossfeed.model.positions import Checkpoint, Position
+from crossfeed.model.schema import TableSchema
+from crossfeed.storage.records import Backfill, CaptureRecord, ShardId
+from crossfeed.storage.segments import Stream
 from crossfeed.testbed.servers import PostgresServer
 from tests.rebuild.support import ObservedPipeline
 from tests.rebuild.test_database_identity import write_config
@@ -111,3 +119,43 @@ def test_valkey_failover_that_reverts_published_writes(tmp_path):
             assert pipeline.reload()
             wait_for_ids(pipeline, [1])
             assert_last_repair(pipeline, "failover", 2)
+
+
+def test_valkey_repair_of_unlogged_writes_in_several_views(tmp_path):
+    script = "redis.set_repl(redis.REPL_NONE); for _, key in ipairs(ARGV) do redis.call('DEL', key) end"
+    with build_server(tmp_path / "server") as server:
+        run_commands(connect(server), "HSET item:1 a 1; HSET item:2 a 1; HSET item:3 a 1")
+        path = write_config(tmp_path, "valkey", [server.url], VALKEY_TABLES)
+        path.write_text('views.copies.sql = "SELECT id + 1 AS id FROM shop.items"\n' + path.read_text())
+        with ObservedPipeline(path, 1) as pipeline:
+            wait_for_ids(pipeline, [1, 2, 3])
+            pipeline.wait_for_status("copies", "fresh")
+            connect(server).eval(script, 0, "item:2", "item:3")
+            pipeline.run_command("verify", "--repair")
+            wait_for_ids(pipeline, [1])
+            pipeline.wait_for_status("copies", "fresh")
+            assert_last_repair(pipeline, "copied", 2)
+
+
+def test_count_spans_the_sessions_of_one_repair():
+    """The comparison of a table leaves the record once its view is repaired."""
+
+    def finish_comparison(record, table_name, row_count):
+        """Return the record after a new session has made the table exact, and its view has read that."""
+        (item,) = [item for item in record.backfills if item.table.name == table_name]
+        others = tuple(other for other in record.backfills if other is not item)
+        advanced = replace(record, backfills=(*others, replace(item, exact_from=(2, 0), row_count=row_count)))
+        counter = RepairCounter(shard_id, time.time)
+        return replace(counter.count_comparisons(record, advanced, views), backfills=others)
+
+    shard_id, stream, start = ShardId("shop", 0), Stream("shop"), Checkpoint(Position(2, 0), b"")
+    views = SimpleNamespace(records={1: SimpleNamespace(repair_causes={shard_id.key: "the slot is lost"})})
+    backfills = tuple(
+        Backfill(TableSchema("shop", name, (), ()), (1,), start, 0, stream, repair_number=1)
+        for name in ("a", "b")
+    )
+    record = finish_comparison(CaptureRecord(1, stream, stream, backfills=backfills), "a", 1000)
+    record = finish_comparison(record, "b", 2)
+    assert record.last_repair.changed_row_count == 1002
+    next_record = finish_comparison(replace(record, backfills=backfills[1:]), "b", 5)
+    assert next_record.last_repair.changed_row_count == 5

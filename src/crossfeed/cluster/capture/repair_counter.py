@@ -10,13 +10,12 @@ from crossfeed.storage.records import CaptureRecord, ShardId, ViewSnapshot
 
 
 class RepairCounter:
-    """A repair is either the comparisons that one session runs, or a connector's own resynchronization."""
+    """A repair is either a set of overlapping comparisons, or a connector's own resynchronization."""
 
     def __init__(self, shard_id: ShardId, get_time: Callable[[], float]) -> None:
         self._shard_id = shard_id
         self._get_time = get_time
         self._logged_row_count = 0
-        self._compared_row_counts: dict[str, int] = {}
 
     def count_batch(self, batch: LogBatch, record: CaptureRecord) -> CaptureRecord:
         """Return `record`, with the resynchronization that `batch` ends, if any."""
@@ -40,7 +39,10 @@ class RepairCounter:
         ]
         if (cause := next(filter(None, causes), None)) is None:
             return record
-        counts = self._compared_row_counts
+        last = record.last_repair
+        counts = dict(last.partial_row_counts) if last and last.cause == cause else {}
         for item in exact:  # Several views can each have a comparison of one table.
             counts[item.table.name] = max(counts.get(item.table.name, 0), item.row_count)
-        return replace(record, last_repair=RepairSummary(cause, self._get_time(), sum(counts.values())))
+        is_partial = any(item.repair_number and item.exact_from is None for item in record.backfills)
+        summary = RepairSummary(cause, self._get_time(), sum(counts.values()), counts if is_partial else {})
+        return replace(record, last_repair=summary)
