@@ -15,6 +15,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [Reordering physical clones left a slot](capture/reordered-clones-keep-a-slot.md)
 - [Reordering URLs that differ only by user stops the views](capture/reordered-urls-differ-only-by-user.md)
 - [A shard's rows appeared twice after a restart and a swap of URLs](capture/reordering-after-a-restart.md)
+- [A repair's count of changed rows restarted with the session](capture/repair-count-restarts-with-the-session.md)
 - [The repair of a published view waited for a new view's scan](capture/repair-waits-for-a-new-view.md)
 - [ROW-8: one database was listed as several shards](capture/shards-of-one-database.md)
 - [A capture whose link to its source was cut silently kept its lease](capture/silent-cut-keeps-the-lease.md)
@@ -368,20 +369,21 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 ## valkey
 
 - [An aborted Valkey migration left rows in the view, and its resumption lost rows](valkey/aborted-migration.md)
-- [Capture counted for `min-replicas-to-write`](valkey/capture-counts-for-min-replicas-to-write.md)
+- [Capture counted for `min-replicas-to-write`](valkey/capture-counts-for-min-replicas-to-write.md) *(superseded in part)*
 - [A Valkey cluster was refused while a slot was being imported](valkey/check-during-import.md)
 - [Capture assigned a Valkey stream to the wrong database](valkey/database-from-an-earlier-fork.md)
 - [ROW-24 again: a detached replica with slots inherited a stored copy](valkey/detached-replica-with-slots.md)
 - [ROW-24: a detached replica inherited its primary's stored copy](valkey/detached-replica.md)
 - [ROW-25: a failed primary without slots was assumed to have no keys](valkey/failed-importer.md)
 - [ROW-41: a Valkey failover takes published writes out of a view](valkey/failover-loses-writes.md) *(superseded)*
-- [A Valkey failover removed served rows](valkey/failover-removes-served-rows.md)
+- [A Valkey failover removed served rows](valkey/failover-removes-served-rows.md) *(superseded in part)*
 - [ANS-26: a replaced primary or a late replica looked `fresh`](valkey/fresh-without-evidence.md)
+- [Held Valkey writes were published just before a failover](valkey/held-writes-published-before-a-failover.md)
 - [An imported copy replaced a key that had changed its type](valkey/imported-copy-of-retyped-key.md)
 - [An isolated Sentinel was trusted](valkey/isolated-sentinel.md)
 - [STOP-22: a key on two nodes stopped a Valkey cluster's source](valkey/key-on-two-nodes.md)
 - [A late Valkey replica reverted rows after a failover that had lost nothing](valkey/late-replica-after-a-failover.md) *(superseded)*
-- [A late Valkey replica was scanned after a failover](valkey/late-replica-is-scanned-after-a-failover.md)
+- [A late Valkey replica was scanned after a failover](valkey/late-replica-is-scanned-after-a-failover.md) *(superseded in part)*
 - [A Valkey migration could split a transaction](valkey/migration-splits-transaction.md)
 - [SEC-5: capture counted for `min-replicas-to-write`](valkey/min-replicas.md) *(superseded in part)*
 - [ROW-39: a module's command could change a key unseen](valkey/module-commands.md)
@@ -392,9 +394,11 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [Repeated slot migrations with kills of capture](valkey/repeated-migrations.md)
 - [A Valkey replica that restarted from an older RDB reverted rows](valkey/replica-behind-the-position.md)
 - [STOP-21: resharding restarted a scan for each slot](valkey/reshard-rescans.md)
+- [A restarted Valkey replica was scanned while it was late](valkey/restarted-replica-is-scanned-while-late.md)
 - [STOP-23: capture stayed on the old primary until a failover had ended](valkey/sentinel-old-address.md)
 - [The fix of ROW-9 ignored an edit of `sentinel_service`](valkey/sentinel-service-edit.md)
 - [ROW-9: a stale Sentinel sent capture back to the old primary](valkey/stale-sentinel.md)
+- [The uncounted stream could crash Valkey](valkey/uncounted-stream-crashes-the-server.md)
 - [`verify` rejected a right view after a `MIGRATE` had timed out](valkey/verify-after-migrate-timeout.md)
 - [`wait_for` returned before the write while a Valkey replica's lag was unknown](valkey/wait-for-returns-before-the-write.md)
 

@@ -1,5 +1,7 @@
 # Capture counted for `min-replicas-to-write`
 
+> Superseded in part by [The uncounted stream could crash Valkey](uncounted-stream-crashes-the-server.md).
+
 Replaces [min-replicas.md](min-replicas.md)
 
 ## Problem

@@ -1,5 +1,7 @@
 # A Valkey failover removed served rows
 
+> Superseded in part by [Held Valkey writes were published just before a failover](held-writes-published-before-a-failover.md).
+
 Replaces [failover-loses-writes.md](failover-loses-writes.md)
 
 ## Problem

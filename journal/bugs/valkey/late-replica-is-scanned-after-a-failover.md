@@ -1,5 +1,7 @@
 # A late Valkey replica was scanned after a failover
 
+> Superseded in part by [A restarted Valkey replica was scanned while it was late](restarted-replica-is-scanned-while-late.md).
+
 Replaces [late-replica-after-a-failover.md](late-replica-after-a-failover.md)
 
 ## Problem

@@ -209,6 +209,30 @@ def test_every_checkpoint_is_whole_while_slots_move_to_a_new_primary(cluster, mi
 
 
 @pytest.mark.parametrize("migrate", [Cluster.migrate_keys, Cluster.migrate_atomically])
+def test_every_checkpoint_is_whole_while_slots_move_and_a_replica_is_stalled(cluster, migrate):
+    """The held checkpoints get rarer, so one can span several migrations of a key."""
+    primaries, generator = list(cluster.nodes), random.Random(1)
+    for node in primaries:
+        node.client.config_set("repl-diskless-sync-delay", 0)
+    standby = cluster.add_replica(primaries[0])
+
+    def move_pairs():
+        for pair in [*range(6), *range(6)]:
+            migrate(cluster, pair, next(node for node in primaries if node is not cluster.owners[pair]))
+            count = cluster.counts[pair]
+            wait_until(lambda count=count, pair=pair: cluster.counts[pair] > count + 200)
+
+    with start_replica(primaries[1].url, TABLES, settings={"replica_timeout_seconds": 3}) as replica:
+        standby.client.execute_command("CONFIG", "SET", "masterauth", "wrong")
+        run_commands(standby.client, "CLIENT KILL TYPE master")
+        with cluster.write_continuously(lambda: generator.randrange(6)), ThreadPoolExecutor(1) as executor:
+            resharding = executor.submit(move_pairs)
+            follow_until(replica, resharding.done)
+            resharding.result()
+        follow_until(replica, lambda: get_counts(replica) == cluster.counts)
+
+
+@pytest.mark.parametrize("migrate", [Cluster.migrate_keys, Cluster.migrate_atomically])
 def test_key_moves_to_and_from_a_node_whose_stream_is_late(cluster, migrate):
     prompt, late = cluster.nodes
     pair = next(pair for pair, owner in cluster.owners.items() if owner is prompt)

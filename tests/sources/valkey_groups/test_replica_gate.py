@@ -1,10 +1,12 @@
 """Changes are published only once the replicas that a failover can promote have acknowledged them."""
 
+import time
 from contextlib import ExitStack
 from dataclasses import dataclass
 
 import pytest
 
+from crossfeed.model.errors import TransientError
 from crossfeed.testbed.servers.valkey_groups import SentinelServer, ValkeyClusterNode
 from tests.sources.valkey.support import build_server, build_source, connect, run_commands, start_replica
 from tests.waiting import wait_until
@@ -182,3 +184,82 @@ def test_replica_outside_the_cluster_does_not_stand_in_for_a_disconnected_member
             for _ in range(40):  # The external replica acknowledges once a second.
                 replica.read_batch()
             assert (2,) not in replica.rows["tiers"]
+
+
+def read_for(replica, seconds):
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        replica.read_batch()
+
+
+@pytest.mark.parametrize("group", ["sentinel"], indirect=True)
+def test_replica_is_not_bypassed_while_sentinel_cannot_reach_the_primary(group, monkeypatch):
+    """By default, the replica's timeout ends just before Sentinel promotes it."""
+    monkeypatch.setattr("crossfeed.sources.valkey.replica_gate._LISTING_LIFETIME_SECONDS", 0.1)
+    client, sentinel = connect(group.primary), connect(group.sentinel)
+
+    def fetch_silence_ms():
+        reply = sentinel.execute_command("SENTINEL", "MASTER", "main")
+        return int(reply[reply.index(b"last-ok-ping-reply") + 1])
+
+    run_commands(sentinel, "SENTINEL SET main down-after-milliseconds 600000")
+    with start_replica(group.url, settings={"replica_timeout_seconds": 1}) as replica:
+        run_commands(client, "ACL SETUSER default -ping")
+        replica.read_until(lambda: fetch_silence_ms() > 4000)
+        read_for(replica, 0.5)
+        disconnect_standby(group)
+        run_commands(client, "HSET tier:2 points 2")
+        read_for(replica, 3)
+        assert (2,) not in replica.rows["tiers"]
+        run_commands(client, "ACL SETUSER default +ping")
+        replica.read_until(lambda: (2,) in replica.rows["tiers"])
+
+
+@pytest.mark.parametrize("group", ["sentinel"], indirect=True)
+def test_held_write_is_not_published_when_its_replica_is_promoted(group, monkeypatch):
+    """Sentinel no longer lists the promoted replica. That can precede the check of the primary."""
+    monkeypatch.setattr("crossfeed.sources.valkey.replica_gate._LISTING_LIFETIME_SECONDS", 0.1)
+    sentinel = connect(group.sentinel)
+    with start_replica(group.url) as replica:
+        disconnect_standby(group)
+        assert_write_is_held(group, replica, 2)
+        run_commands(sentinel, "SENTINEL FAILOVER main")
+        with pytest.raises(TransientError):
+            wait_until(
+                lambda: sentinel.info("sentinel")["master0"]["address"].endswith(f":{group.standby.port}")
+            )
+            replica.read_until(lambda: (2,) in replica.rows["tiers"])
+        assert (2,) not in replica.rows["tiers"]
+
+
+@pytest.mark.parametrize("group", ["standalone"], indirect=True)
+def test_replica_is_not_bypassed_for_the_delay_of_another(group, tmp_path):
+    client = connect(group.primary)
+    with build_server(tmp_path / "dead") as dead:
+        run_commands(connect(dead), f"REPLICAOF 127.0.0.1 {group.primary.port}")
+        wait_until(lambda: connect(dead).exists("tier:1"))
+        with start_replica(group.url, settings={"replica_timeout_seconds": 6}) as replica:
+            dead.kill()
+            run_commands(client, "HSET tier:2 points 2")
+            read_for(replica, 4)
+            disconnect_standby(group)
+            run_commands(client, "HSET tier:3 points 3")
+            written_at = time.monotonic()
+            replica.read_until(lambda: (3,) in replica.rows["tiers"])
+            assert time.monotonic() - written_at >= 6
+
+
+@pytest.mark.parametrize("group", ["sentinel", "cluster"], indirect=True)
+def test_write_is_published_before_the_replica_acknowledges_it(group):
+    """The replica's own INFO shows the write up to a second earlier."""
+    client = connect(group.primary)
+
+    def is_published_early():
+        client.hincrby("tier:1", "points", 1)
+        offset = client.info("replication")["master_repl_offset"]
+        replica.catch_up()
+        items = [item for item in client.info("replication").values() if isinstance(item, dict)]
+        return any(item["port"] == group.standby.port and item["offset"] < offset for item in items)
+
+    with start_replica(group.url) as replica:
+        wait_until(is_published_early, timeout=20)

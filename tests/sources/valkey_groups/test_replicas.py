@@ -1,13 +1,18 @@
 """A primary with one replica, and no Sentinel."""
 
 import math
-from contextlib import ExitStack
+import select
+import socket
+import threading
+import time
+from contextlib import ExitStack, contextmanager, suppress
 
 import psycopg
 import pytest
 import valkey
 
 from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.sources.valkey.rdb_channel import is_rdb_channel_safe
 from crossfeed.sources.valkey.replication_info import WriteQuorum
 from crossfeed.sources.valkey.topology import connect_to_primaries
 from crossfeed.testbed.proxy import Proxy
@@ -16,6 +21,7 @@ from tests.rebuild.support import ObservedPipeline
 from tests.rebuild.test_database_identity import write_config
 from tests.sources.valkey.support import (
     assert_converges,
+    build_replica,
     build_server,
     build_source,
     connect,
@@ -23,6 +29,16 @@ from tests.sources.valkey.support import (
     start_replica,
 )
 from tests.waiting import wait_until
+
+DELAY_EXEMPTION = "CONFIG SET repl-diskless-sync-delay 3600"
+needs_exemption = pytest.mark.usefixtures("skip_without_exemption")
+
+
+@pytest.fixture
+def skip_without_exemption(servers):
+    with connect_to_primaries(build_source(servers[0].url).context) as (client,):
+        if not is_rdb_channel_safe(client.valkey_version):
+            pytest.skip("this server version always counts capture for min-replicas-to-write")
 
 
 @pytest.fixture
@@ -54,6 +70,7 @@ def follow_primary(server, primary):
 def test_capture_does_not_stand_in_for_a_lost_replica(servers):
     primary, standby, _ = servers
     client = connect(primary)
+    run_commands(client, DELAY_EXEMPTION)
     with start_replica(primary.url) as replica:
         run_commands(client, "CONFIG SET min-replicas-to-write 1; HSET tier:2 points 2")
         replica.catch_up()
@@ -68,28 +85,60 @@ def test_capture_does_not_stand_in_for_a_lost_replica(servers):
             client.hset("tier:3", "points", 3)
 
 
+def list_consumer_states(client):
+    info = client.info("replication")
+    return [item["state"] for item in info.values() if isinstance(item, dict) and item["port"] == 0]
+
+
+@needs_exemption
 def test_paused_capture_does_not_stand_in_for_a_lost_replica(servers):
     """Without a call to the session, capture cannot notice the loss and disconnect."""
-
-    def list_consumer_states():
-        info = client.info("replication")
-        return [item["state"] for item in info.values() if isinstance(item, dict) and item["port"] == 0]
-
     primary, standby, _ = servers
     client = connect(primary)
     run_commands(client, "CONFIG SET min-replicas-to-write 1 min-replicas-max-lag 3600")
     with start_replica(primary.url) as replica:
-        replica.read_until(lambda: list_consumer_states() == ["bg_transfer"], timeout=20)
+        replica.read_until(lambda: list_consumer_states(client) == ["bg_transfer"], timeout=20)
         run_commands(client, "HINCRBY tier:1 points 1")
         replica.catch_up()
         assert replica.rows["tiers"][1,]["points"] == 2 and replica.checkpoint.position.generation == 1
         standby.kill()
         wait_until(lambda: client.info("replication")["min_slaves_good_slaves"] == 0)
-        assert list_consumer_states() == ["bg_transfer"]
+        assert list_consumer_states(client) == ["bg_transfer"]
         with pytest.raises(valkey.ResponseError, match="NOREPLICAS"):
             client.hset("tier:3", "points", 3)
 
 
+@needs_exemption
+@pytest.mark.parametrize("delay_seconds", [0, 2.5])
+def test_exempt_capture_goes_on_without_the_write_quorum(servers, delay_seconds):
+    primary, standby, _ = servers
+    client = connect(primary)
+    run_commands(client, "CONFIG SET min-replicas-to-write 1")
+    with Proxy(primary.port) as proxy:
+        proxy.set_delay(delay_seconds, log_only=True)
+        with start_replica(proxy.rewrite_url(primary.url)) as replica:
+            replica.read_until(lambda: list_consumer_states(client) == ["bg_transfer"], timeout=30)
+            run_commands(client, "HSET tier:2 points 2")
+            standby.kill()
+            wait_until(lambda: client.info("replication")["min_slaves_good_slaves"] == 0)
+            assert_converges(replica, client)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a stream without a completed fork always counts"
+)
+def test_paused_capture_does_not_stand_in_for_a_lost_replica_before_its_exemption(servers):
+    primary, standby, _ = servers
+    client = connect(primary)
+    run_commands(client, f"{DELAY_EXEMPTION}; CONFIG SET min-replicas-to-write 1 min-replicas-max-lag 3600")
+    with start_replica(primary.url):
+        standby.kill()
+        wait_until(lambda: f"'port': {standby.port}" not in str(client.info("replication")))
+        with pytest.raises(valkey.ResponseError, match="NOREPLICAS"):
+            client.hset("tier:3", "points", 3)
+
+
+@needs_exemption
 def test_exemption_from_the_write_quorum_repeats_and_omits_no_command(servers):
     primary, _, _ = servers
     client = connect(primary)
@@ -104,8 +153,28 @@ def test_exemption_from_the_write_quorum_repeats_and_omits_no_command(servers):
         assert replica.checkpoint.position.generation == 1
 
 
+def test_primary_survives_its_demotion_after_an_abandoned_exemption(servers):
+    """Run with `--server valkey-server=VERSION` for a version that has the server's bug, such as 8.1.1."""
+    primary, standby, _ = servers
+    client = connect(primary)
+    run_commands(client, "CONFIG SET min-replicas-to-write 1")
+    with build_replica(primary.url):  # It requests the transfer, and never reads its reply.
+        wait_until(lambda: not client.info("persistence")["rdb_bgsave_in_progress"])
+        time.sleep(2)  # The server starts a pending fork once a second.
+    run_commands(connect(standby), "REPLICAOF NO ONE; CONFIG SET repl-diskless-sync-delay 0")
+    run_commands(client, "CONFIG SET min-replicas-to-write 0; HSET tier:2 points 2")
+    follow_primary(primary, standby)
+    assert not client.exists("tier:2")
+
+
+@pytest.mark.parametrize("version", ["", "7.2.9", "8.0.6", "8.1.5", "9.0.1"])
+def test_no_exemption_is_requested_from_a_server_that_it_can_crash(version):
+    assert not is_rdb_channel_safe(tuple(map(int, filter(None, version.split(".")))))
+
+
 def test_declared_write_quorum_needs_no_permission_for_config(servers):
     primary, standby, _ = servers
+    run_commands(connect(primary), DELAY_EXEMPTION)
     run_commands(connect(primary), "CONFIG SET min-replicas-to-write 1; ACL SETUSER default -config")
     build_source(primary.url, min_replicas_to_write=1).check_prerequisites([])
     with start_replica(primary.url, settings={"min_replicas_to_write": 1}) as replica:
@@ -237,38 +306,124 @@ def test_replica_that_is_behind_the_stored_position_after_two_failovers_is_not_s
         assert (2,) in replica.rows["tiers"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="it looks like an emptied primary's replica"
-)
-def test_new_replica_of_a_late_one_is_not_scanned_without_permission_for_info(servers, tmp_path):
+def try_reopen(replica):
+    try:
+        replica.reopen()
+    except TransientError as error:
+        assert "has not reached the captured offset" in str(error)
+        return False
+    return True
+
+
+def assert_is_not_scanned(replica):
+    """Retry for several times the `_CATCH_UP_SECONDS` of `late_standby`."""
+    deadline = time.monotonic() + 4
+    while time.monotonic() < deadline:
+        if try_reopen(replica):
+            pytest.fail("capture has started to scan the late replica")
+        time.sleep(0.1)
+
+
+@pytest.fixture
+def late_standby(servers, tmp_path, monkeypatch):
+    """Capture, a promoted server that has its 3,000 last writes, and a replica that has none of them."""
+    monkeypatch.setattr("crossfeed.sources.valkey.replication_info._CATCH_UP_SECONDS", 1, raising=False)
     primary, standby, proxy = servers
-    with ExitStack() as stack:
-        successor, child = (stack.enter_context(build_server(tmp_path / name)) for name in "cd")
-        replica = stack.enter_context(start_replica(primary.url))
+    with build_server(tmp_path / "c") as successor, start_replica(primary.url) as replica:
         follow_primary(successor, primary)
         wait_for_offset(standby, fetch_offset(successor))
         proxy.cut("reset")
-        run_commands(connect(primary), "HSET tier:2 points 2")
+        pipeline = connect(primary).pipeline(transaction=False)
+        for _ in range(3000):
+            pipeline.hincrby("tier:2", "points", 1)
+        pipeline.execute()
         replica.catch_up()
         wait_for_offset(successor, replica.checkpoint.position.offset)
         run_commands(connect(successor), "REPLICAOF NO ONE")
         run_commands(connect(standby), "CONFIG SET repl-diskless-sync-delay 0; CLIENT PAUSE 600000 WRITE")
         follow_primary(standby, successor)
+        yield replica, successor, standby
+
+
+def test_new_replica_of_a_late_one_is_not_scanned_without_permission_for_info(late_standby, tmp_path):
+    replica, _, standby = late_standby
+    with build_server(tmp_path / "d") as child:
         follow_primary(child, standby)
         run_commands(connect(standby), "ACL SETUSER default -info")
         replica.source = build_source(child.url)
-        with pytest.raises(TransientError, match="has not reached the captured offset"):
-            replica.reopen()
+        assert_is_not_scanned(replica)
+        run_commands(connect(standby), "CLIENT UNPAUSE")
+        wait_until(lambda: try_reopen(replica))
+        replica.read_until(lambda: True)
+        assert replica.rows["tiers"][2,]["points"] == 3000
 
 
-def test_replica_of_an_emptied_primary_is_scanned_without_permission_for_info(servers, tmp_path):
+def restart_late_replica(server, primary_port):
+    """Restart `server` from an RDB file, with its stream paused."""
+    run_commands(connect(server), "SAVE")
+    server.kill()
+    server.settings = {**server.settings, "replicaof": f"127.0.0.1 {server.port}"}
+    server.start()
+    run_commands(connect(server), f"CLIENT PAUSE 600000 WRITE; REPLICAOF 127.0.0.1 {primary_port}")
+    wait_until(lambda: connect(server).info("replication")["master_link_status"] == "up")
+
+
+def test_late_replica_is_not_scanned_after_its_restart_without_permission_for_info(late_standby):
+    replica, successor, standby = late_standby
+    run_commands(connect(successor), "ACL SETUSER default -info")
+    restart_late_replica(standby, successor.port)
+    replica.source = build_source(standby.url)
+    assert_is_not_scanned(replica)
+    run_commands(connect(standby), "CLIENT UNPAUSE")
+    wait_until(lambda: try_reopen(replica))
+    replica.read_until(lambda: True)
+    assert replica.rows["tiers"][2,]["points"] == 3000
+
+
+@contextmanager
+def forward_slowly(server):
+    """Yield a port that passes on about 10 kB of the server's replies a second."""
+
+    def forward_connection():
+        with suppress(OSError), listener.accept()[0] as downstream:
+            listener.close()  # Capture cannot reach the parent.
+            with socket.create_connection(("127.0.0.1", server.port)) as upstream:
+                peers = {upstream: downstream, downstream: upstream}
+                while not is_stopped.wait(0.01):
+                    for source in select.select(list(peers), [], [], 0)[0]:
+                        peers[source].sendall(source.recv(100))
+
+    is_stopped = threading.Event()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=forward_connection, daemon=True).start()
+        try:
+            yield listener.getsockname()[1]
+        finally:
+            is_stopped.set()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="it looks like an emptied primary's replica"
+)
+def test_slow_replica_is_not_scanned_after_its_restart_without_permission_for_info(late_standby):
+    replica, successor, standby = late_standby
+    with forward_slowly(successor) as port:
+        restart_late_replica(standby, port)
+        run_commands(connect(standby), "CLIENT UNPAUSE")
+        replica.source = build_source(standby.url)
+        assert_is_not_scanned(replica)
+
+
+def test_replica_of_an_emptied_primary_is_scanned_without_permission_for_info(servers, tmp_path, monkeypatch):
+    monkeypatch.setattr("crossfeed.sources.valkey.replication_info._CATCH_UP_SECONDS", 1, raising=False)
     primary, standby, _ = servers
-    run_commands(connect(primary), f"HSET tier:2 tier {'a' * 10000}")
+    run_commands(connect(primary), f"HSET tier:2 tier {'a' * 100_000}")
     with build_server(tmp_path / "c") as emptied, start_replica(standby.url) as replica:
         replica.catch_up()
-        run_commands(connect(emptied), "CONFIG SET repl-diskless-sync-delay 0; ACL SETUSER default -info")
+        run_commands(connect(emptied), "CONFIG SET repl-diskless-sync-delay 0 repl-ping-replica-period 1")
+        run_commands(connect(emptied), "ACL SETUSER default -info")
         follow_primary(standby, emptied)
-        replica.reopen()
+        wait_until(lambda: try_reopen(replica), timeout=30)
         replica.catch_up()
         assert not replica.rows["tiers"]
 

@@ -1,5 +1,6 @@
 """The queries that a source and its sessions send beside the replication stream."""
 
+import re
 import threading
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -57,6 +58,7 @@ class Client:
     """Read-only queries on one connection. Thread-safe.
 
     Attributes:
+        valkey_version: Empty for Redis.
         refused_slots: The slots in which a cluster node has refused to read a key, which then counted as
             absent. The node may have that key, as after an aborted import.
     """
@@ -182,7 +184,7 @@ class Client:
     def _check_server(self) -> str | None:
         """Return the server's mode."""
         label, info = self.connection.label, self.fetch_info("server")
-        self.is_valkey = "valkey_version" in info
+        self.valkey_version = tuple(map(int, re.findall(r"\d+", info.get("valkey_version", ""))))
         mode, version = info.get("server_mode") or info.get("redis_mode"), info.get("redis_version", "0")
         if mode == "sentinel":
             raise ConfigError(f"{label} is a Sentinel.", "Add ?sentinel_service=NAME to the URL.")

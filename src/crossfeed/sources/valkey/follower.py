@@ -142,7 +142,8 @@ class Follower:
             raise TransientError(f"{label} has changed its replication ID, as in a failover.")
         if info.get("master_link_status", "up") != "up":
             raise TransientError(f"{label} is a replica that has lost the connection to its primary.")
-        self._quorum.check_replicas(info)
+        if not self.stream.is_exempt:
+            self._quorum.check_replicas(info)
         self.info, self.info_time = info, time.monotonic()
         self.stream.record_head(
             int(info["master_repl_offset"]), not self._quorum.is_met(info), has_write_quorum(info)

@@ -21,6 +21,15 @@ _POLL_INTERVAL_SECONDS = 0.05
 _RETRY_SECONDS = 60.0
 _HANDSHAKE_REQUEST = ("REPLCONF", "capa", "eof", "rdb-only", 1, "rdb-channel", 1, "rdb-filter-only", "")
 _REPLY_PATTERN = re.compile(rb"\$ENDOFF:(\d+) \w+ \S+ (\d+)\r\n.*?\$EOF:(\w{40})\r\n.*?\3", re.DOTALL)
+# By release series. Earlier versions fail an assertion if they are demoted, and loaded from their new
+# primary, within a minute of a transfer that no PSYNC has named.
+_FIRST_SAFE_VERSIONS: dict[tuple[int, ...], tuple[int, ...]] = {(8, 0): (8, 0, 7), (8, 1): (8, 1, 6)}
+_FIRST_SAFE_LATER_VERSION = (9, 0, 2)
+
+
+def is_rdb_channel_safe(valkey_version: tuple[int, ...]) -> bool:
+    """Return whether the server has the RDB channel, and survives an abandoned transfer."""
+    return valkey_version >= _FIRST_SAFE_VERSIONS.get(valkey_version[:2], _FIRST_SAFE_LATER_VERSION)
 
 
 class RdbTransfer(NamedTuple):

@@ -2,12 +2,14 @@
 
 Replication is asynchronous, and capture may be ahead of every replica. A failover would then remove rows that
 were served. A replica that delays a checkpoint for `replica_timeout_seconds` is *bypassed* until it has
-caught up, so that it cannot stop the views.
+caught up, so that it cannot stop the views. One that Sentinel is about to promote is never bypassed.
 """
 
+import functools
+import math
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Executor, Future
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -15,7 +17,8 @@ from typing import NamedTuple
 from crossfeed.model.addresses import Address
 from crossfeed.sources.base import LogBatch
 from crossfeed.sources.valkey.follower import Follower
-from crossfeed.sources.valkey.replication_info import parse_replica_offsets
+from crossfeed.sources.valkey.replica_probe import ReplicaProbe
+from crossfeed.sources.valkey.replication_info import LogProgress, parse_replica_offsets
 from crossfeed.sources.valkey.topology import ReplicaStates
 
 _INFO_INTERVAL_SECONDS = 0.1
@@ -24,7 +27,7 @@ _LISTING_LIFETIME_SECONDS = 5.0
 _CAUGHT_UP_SECONDS = 2.0
 _MIN_CHECKPOINT_INTERVAL_SECONDS = 0.2
 _MAX_HELD_BYTES = 128 << 20
-_DISCONNECTED_OFFSET = -1
+_UNKNOWN_OFFSET = -1
 
 
 @dataclass
@@ -34,10 +37,12 @@ class ReplicaHistory:
     Attributes:
         delay_seconds: By replica, how long it has been delaying a checkpoint.
         first_head_offsets: By replication ID, the first offset that was read from a replica's primary.
+        log_progress: By replication ID, how a replica has advanced while its primary did not answer.
     """
 
     delay_seconds: dict[Address, float] = field(default_factory=dict)
     first_head_offsets: dict[str, int] = field(default_factory=dict)
+    log_progress: dict[str, LogProgress] = field(default_factory=dict)
 
 
 class ReplicaGate:
@@ -47,6 +52,7 @@ class ReplicaGate:
         self,
         follower: Follower,
         list_replicas: Callable[[], ReplicaStates | None],
+        create_probe: Callable[[Address], ReplicaProbe],
         executor: Executor,
         history: ReplicaHistory,
         timeout_seconds: float,
@@ -55,6 +61,7 @@ class ReplicaGate:
         self.awaited_replicas: set[Address] = set()
         self.bypassed_replicas: set[Address] = set()
         self._list_replicas = list_replicas
+        self._get_probe = functools.cache(create_probe)
         self._executor = executor
         self._timeout_seconds = timeout_seconds
         self._delay_seconds = history.delay_seconds
@@ -62,7 +69,7 @@ class ReplicaGate:
         self._listing: ReplicaStates | None = None
         self._pending_listing: Future[ReplicaStates | None] | None = executor.submit(list_replicas)
         self._listed_at: float | None = None
-        self._seen_replicas: set[Address] = set()
+        self._seen_offsets: dict[Address, int] = {}
         self._head_samples: deque[tuple[float, int]] = deque()
 
     def is_acknowledged(self, offset: int, held_seconds: float) -> bool:
@@ -74,18 +81,25 @@ class ReplicaGate:
             return False
         caught_up_offset = self._sample_head()
         self.awaited_replicas, self.bypassed_replicas = set(), set()
-        for address, acknowledged_offset in self._list_acknowledged_offsets().items():
-            is_bypassed = self._delay_seconds.get(address, 0.0) >= self._timeout_seconds
+        connected_offsets = parse_replica_offsets(self.follower.info)
+        for address, connected_offset in connected_offsets.items():
+            self._record_offset(address, connected_offset)
+        for address in self._list_expected_replicas(connected_offsets):
+            state = (self._listing or {}).get(address)
+            acknowledged_offset = self._seen_offsets.get(address, _UNKNOWN_OFFSET)
+            if acknowledged_offset < offset and state == "promotable" and address in connected_offsets:
+                acknowledged_offset = self._record_offset(address, self._get_probe(address).poll_offset())
+            timeout_seconds = math.inf if state == "successor" else self._timeout_seconds
+            is_bypassed = self._delay_seconds.get(address, 0.0) >= timeout_seconds
             if acknowledged_offset >= (caught_up_offset if is_bypassed else offset):
                 self._delay_seconds.pop(address, None)
                 self._earlier_delay_seconds.pop(address, None)
                 is_bypassed = False
             if acknowledged_offset < offset and not is_bypassed:
                 self._delay_seconds[address] = self._earlier_delay_seconds.get(address, 0.0) + held_seconds
-                is_down = self._listing is not None and self._listing.get(address) == "down"
-                if is_down and acknowledged_offset == _DISCONNECTED_OFFSET:
-                    self._delay_seconds[address] = self._timeout_seconds
-                is_bypassed = self._delay_seconds[address] >= self._timeout_seconds
+                if state == "down" and address not in connected_offsets:
+                    self._delay_seconds[address] = timeout_seconds
+                is_bypassed = self._delay_seconds[address] >= timeout_seconds
                 if not is_bypassed:
                     self.awaited_replicas.add(address)
             if is_bypassed:
@@ -110,21 +124,19 @@ class ReplicaGate:
             samples.popleft()
         return samples[0][1]
 
-    def _list_acknowledged_offsets(self) -> dict[Address, int]:
-        """Return the offset of each connected or listed replica, except those that are never promoted."""
-        offsets = parse_replica_offsets(self.follower.info)
-        self._seen_replicas |= offsets.keys()
+    def _record_offset(self, address: Address, offset: int) -> int:
+        """Return the replica's highest offset. Once disconnected, it delays only the later checkpoints."""
+        self._seen_offsets[address] = max(offset, self._seen_offsets.get(address, _UNKNOWN_OFFSET))
+        return self._seen_offsets[address]
+
+    def _list_expected_replicas(self, connected_offsets: Mapping[Address, int]) -> set[Address]:
+        """Return the connected and the listed replicas, except those that are never promoted."""
         if self._listing is None:
-            return dict.fromkeys(self._seen_replicas, _DISCONNECTED_OFFSET) | offsets
+            return set(self._seen_offsets)
         # The primary may know a replica under another address than the one that a cluster announces.
-        has_too_few = len(offsets) < len(self._listing)
-        expected_replicas = [
-            address for address in self._listing if has_too_few or address in self._seen_replicas
-        ]
-        offsets = dict.fromkeys(expected_replicas, _DISCONNECTED_OFFSET) | offsets
-        return {
-            address: item for address, item in offsets.items() if self._listing.get(address) != "excluded"
-        }
+        has_too_few = len(connected_offsets) < len(self._listing)
+        listed = {address for address in self._listing if has_too_few or address in self._seen_offsets}
+        return {item for item in listed | connected_offsets.keys() if self._listing.get(item) != "excluded"}
 
 
 class _HeldCheckpoint(NamedTuple):

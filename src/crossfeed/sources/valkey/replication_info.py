@@ -22,6 +22,7 @@ _UPSTREAM_RETRY_SECONDS = 20.0
 _MAX_CHAIN_LENGTH = 8
 # A primary sends a PING every `repl-ping-replica-period`, which is 10 seconds by default.
 _MAX_SILENT_SECONDS = 11
+_CATCH_UP_SECONDS = 25.0
 
 
 def count_replicas(info: Mapping[str, str], max_lag_seconds: int) -> int:
@@ -107,6 +108,26 @@ class WriteQuorum:
         self._expires_at = time.monotonic() + _SETTINGS_LIFETIME_SECONDS
 
 
+class LogProgress:
+    """The offsets of a replica that may be late, from `first_offset` on.
+
+    Its parent sends the missing commands as fast as the replica applies them. So a late replica is either
+    stalled, or soon current. One whose primary has lost them advances, at least by PINGs, and stays behind.
+    """
+
+    def __init__(self, first_offset: int) -> None:
+        self.first_offset = self._last_offset = first_offset
+        self._first_advanced_at = math.inf
+        self.is_current = False
+
+    def record_offset(self, offset: int) -> None:
+        """Set `is_current` once the offset has been advancing for `_CATCH_UP_SECONDS`."""
+        if offset > self._last_offset:
+            self._first_advanced_at = min(self._first_advanced_at, time.monotonic())
+            self.is_current = time.monotonic() - self._first_advanced_at >= _CATCH_UP_SECONDS
+        self._last_offset = offset
+
+
 class Upstream:
     """Finds the head of the log for a server that may be a replica, whose own offset can be late."""
 
@@ -118,7 +139,9 @@ class Upstream:
         self._first_info = self._connect_upstream(client.fetch_info("replication"))
         self.has_reached_primary = self._first_info["role"] == "master"
 
-    def compute_inherited_offset(self, replication_id: str | None, head_offsets: dict[str, int]) -> float:
+    def compute_inherited_offset(
+        self, replication_id: str | None, head_offsets: dict[str, int], log_progress: dict[str, LogProgress]
+    ) -> float:
         """Return an upper bound of how much of the earlier log `replication_id` the primary has kept.
 
         It is 0 if the replica is known to have all of that. `head_offsets` keeps the primary's first offset
@@ -127,14 +150,17 @@ class Upstream:
         info = self._first_info
         if self._top is self._client and self.has_reached_primary:
             return 0
-        # Without a previous log, the current one began empty, or reached the replica by a full resync.
-        if not _has_previous_log(info):
-            return 0
+        offset = int(info["master_repl_offset"])
         if not self.has_reached_primary:
-            return math.inf
+            # A replica has no previous log after its primary's crash, but also after its own restart.
+            progress = log_progress.setdefault(info["master_replid"], LogProgress(offset))
+            progress.record_offset(offset)
+            return progress.first_offset if progress.is_current and not _has_previous_log(info) else math.inf
+        if not _has_previous_log(info):  # The primary's log began empty.
+            return 0
         if info["master_replid2"] == replication_id:
             return int(info["second_repl_offset"]) - 1
-        return head_offsets.setdefault(info["master_replid"], int(info["master_repl_offset"]))
+        return head_offsets.setdefault(info["master_replid"], offset)
 
     def _connect_upstream(self, info: Mapping[str, str]) -> Mapping[str, str]:
         """Go upstream from the server with `info`. Return the `info` of the furthest one that answers."""

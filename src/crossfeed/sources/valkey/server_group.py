@@ -9,6 +9,7 @@ from functools import partial
 
 import msgspec
 
+from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.sources.base import ShardContext
@@ -16,6 +17,7 @@ from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.connection import Connection
 from crossfeed.sources.valkey.follower import Follower
 from crossfeed.sources.valkey.replica_gate import ReplicaGate, ReplicaHistory
+from crossfeed.sources.valkey.replica_probe import ReplicaProbe
 from crossfeed.sources.valkey.replication_info import Upstream, WriteQuorum, count_replicas
 from crossfeed.sources.valkey.state import ResumeToken, SentinelPrimary
 from crossfeed.sources.valkey.stream import StreamStart, open_stream
@@ -26,6 +28,7 @@ from crossfeed.sources.valkey.urls import SourceUrl
 
 _MAX_REPLICA_LAG_SECONDS = 5
 _DEFAULT_REPLICA_TIMEOUT_SECONDS = 30.0
+_PROBE_TIMEOUT_SECONDS = 2.0
 
 
 class ServerGroup(ABC):
@@ -51,8 +54,8 @@ class ServerGroup(ABC):
         self.gates: list[ReplicaGate] = []
         self.resync_cause = ""
         self._history = history
-        self._listing_executor = ThreadPoolExecutor(4, "replica-listing")
-        resources.callback(self._listing_executor.shutdown, wait=False, cancel_futures=True)
+        self._replica_executor = ThreadPoolExecutor(16, "replica-query")
+        resources.callback(self._replica_executor.shutdown, wait=False, cancel_futures=True)
         self._context = context
         self._url = url
         self._generation, self._offset = position.log_offset
@@ -106,9 +109,18 @@ class ServerGroup(ABC):
         timeout_seconds = self._context.config.replica_timeout_seconds
         if timeout_seconds is None and list_replicas:
             timeout_seconds = _DEFAULT_REPLICA_TIMEOUT_SECONDS
-        if timeout_seconds:
-            list_replicas, executor = list_replicas or (lambda: None), self._listing_executor
-            self.gates.append(ReplicaGate(follower, list_replicas, executor, self._history, timeout_seconds))
+        if not timeout_seconds:
+            return
+        list_replicas, executor = list_replicas or (lambda: None), self._replica_executor
+
+        def create_probe(address: Address) -> ReplicaProbe:
+            connect = partial(Client, self._context, address, self._url.login, _PROBE_TIMEOUT_SECONDS)
+            probe = ReplicaProbe(connect, follower.stream.replication_id, executor)
+            return self._resources.enter_context(contextlib.closing(probe))
+
+        self.gates.append(
+            ReplicaGate(follower, list_replicas, create_probe, executor, self._history, timeout_seconds)
+        )
 
     def _open_stream(
         self,
@@ -131,7 +143,7 @@ class ServerGroup(ABC):
         if int(info["master_repl_offset"]) < min_offset:
             raise TransientError(
                 f"{client.connection.label} is a replica that has not reached the captured offset {offset}.",
-                "If a failover has lost that offset, let the user run INFO on the replica's primary."
+                "If the primary has lost that offset, let the user run INFO on the replica's primary."
                 if inherited_offset == math.inf and info["master_replid"] != replication_id
                 else None,
             )
@@ -171,15 +183,16 @@ class SingleServer(ServerGroup):
             self._offset,
             self._token.selected_database,
             self._upstream.compute_inherited_offset(
-                self._token.replication_id, self._history.first_head_offsets
+                self._token.replication_id, self._history.first_head_offsets, self._history.log_progress
             ),
         )
         self._generation += not start.is_continued
         self._follower = Follower(self._client, start, list(self.copies.values()))
-        list_replicas = partial(
-            list_sentinel_replicas, self._context, self._url, self._client.connection.address
+        primary = self._sentinel_primary
+        self._add_gate(
+            self._follower,
+            partial(list_sentinel_replicas, self._context, self._url, primary) if primary else None,
         )
-        self._add_gate(self._follower, list_replicas if self._url.sentinel_service else None)
 
     def advance(self, duration: float) -> bool:
         return self._follower.advance(duration)

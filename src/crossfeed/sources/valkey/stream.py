@@ -16,7 +16,7 @@ from crossfeed.model.errors import TransientError
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.connection import Connection, encode_command
 from crossfeed.sources.valkey.database_probe import DatabaseProbe
-from crossfeed.sources.valkey.rdb_channel import RdbChannel
+from crossfeed.sources.valkey.rdb_channel import RdbChannel, is_rdb_channel_safe
 
 Command = list[bytes]
 
@@ -30,6 +30,8 @@ _MAX_FAILED_PROBE_COUNT = 4
 _LIVE_CONSUMER_PATTERN = re.compile(r",port=0,state=(\w+),offset=0,lag=[0-2]\b")
 _BACKLOG_TIMEOUT_SECONDS = 10.0
 _MIN_DISCONNECTED_SECONDS = 1.0
+# The server forgets a transfer after a minute, and the switch to the exempt stream repeats the delay.
+_MAX_EXEMPT_DELAY_SECONDS = 20.0
 
 
 class ReplicationStream:
@@ -40,7 +42,8 @@ class ReplicationStream:
             the reply that announces a full resynchronization.
         offset: The end of the last command that was consumed.
         received_offset: The end of the last command that has arrived.
-        rdb_channel: Makes the stream exempt from `min-replicas-to-write`. The stream's owner closes it.
+        is_exempt: Whether the server does not count the stream for `min-replicas-to-write`.
+        rdb_channel: Makes the stream exempt. The stream's owner closes it.
     """
 
     def __init__(self, connection: Connection, client: Client, replication_id: str, offset: int) -> None:
@@ -59,11 +62,13 @@ class ReplicationStream:
         self._head_lock = threading.Lock()
         self._reconnect_time: float | None = None  # None while connected.
         self.rdb_channel = RdbChannel(client)
-        self._needs_exemption = self._is_exempt = False
+        self._needs_exemption = self.is_exempt = False
         started_at = time.monotonic()
         self._request_commands(replication_id)
-        # An exempt stream cannot tell a delayed link from a dead one.
-        self._allows_exemption = client.is_valkey and time.monotonic() - started_at < _PROBE_SECONDS
+        self._delay_seconds = time.monotonic() - started_at
+        self._allows_exemption = (
+            is_rdb_channel_safe(client.valkey_version) and self._delay_seconds < _MAX_EXEMPT_DELAY_SECONDS
+        )
 
     def record_head(self, offset: int, is_suspended: bool, needs_exemption: bool) -> None:
         """Note an offset that the server has reached. Thread-safe.
@@ -73,7 +78,7 @@ class ReplicationStream:
         """
         with self._head_lock:
             self._head_offset = max(self._head_offset, offset)
-            self._is_suspended = is_suspended and not self._is_exempt
+            self._is_suspended = is_suspended and not self.is_exempt
             self._needs_exemption = needs_exemption
 
     def _request_commands(self, replication_id: str) -> None:
@@ -97,7 +102,7 @@ class ReplicationStream:
     def receive(self, timeout: float) -> bool:
         """Wait up to `timeout` seconds for more of the stream. Return whether any has arrived."""
         start_offset, head_offset = self.received_offset, self._head_offset
-        if self._needs_exemption and self._allows_exemption and not self._is_exempt:
+        if self._needs_exemption and self._allows_exemption and not self.is_exempt:
             self._try_exempt()
         if self._reconnect_time is not None:
             is_needed = not self._is_suspended or start_offset < head_offset
@@ -142,8 +147,8 @@ class ReplicationStream:
         if rdb_client_id is not None:  # The server forgets a transfer after a minute.
             (reply,) = self._connection.execute_pipeline([("REPLCONF", "set-rdb-client-id", rdb_client_id)])
             with self._head_lock:
-                self._is_exempt = reply == b"OK"
-                self._is_suspended &= not self._is_exempt
+                self.is_exempt = reply == b"OK"
+                self._is_suspended &= not self.is_exempt
         self._request_commands(replication_id)
         if self.resync_reply is not None or self.replication_id != replication_id:
             raise TransientError(
@@ -151,7 +156,7 @@ class ReplicationStream:
             )
 
     def _poll(self, timeout: float) -> bytes:
-        if not self._is_exempt and time.monotonic() >= self._keepalive_time:
+        if not self.is_exempt and time.monotonic() >= self._keepalive_time:
             # The server drops a replica that sends no ACK. Offset 0 never satisfies another client's WAIT.
             self._connection.send([("REPLCONF", "ACK", 0)])
             self._keepalive_time = time.monotonic() + _KEEPALIVE_SECONDS
@@ -170,10 +175,12 @@ class ReplicationStream:
         info = self._client.fetch_info("replication")
         states = _LIVE_CONSUMER_PATTERN.findall("\n".join(info.values()))
         is_alive = "online" in states if self._has_reply else bool(states)
-        if self._is_exempt:  # It sends no keepalives.
+        max_failed_count: float = _MAX_FAILED_PROBE_COUNT
+        if self.is_exempt:  # It sends no keepalives, so only a timeout tells a dead link from a delayed one.
+            max_failed_count += self._delay_seconds // _PROBE_SECONDS
             is_alive = self._has_reply and int(info["master_repl_offset"]) <= self.received_offset
         self._failed_probe_count = 0 if is_alive else self._failed_probe_count + 1
-        if self._failed_probe_count >= _MAX_FAILED_PROBE_COUNT:
+        if self._failed_probe_count >= max_failed_count:
             raise TransientError(f"{self._connection.label}: the replication connection is unresponsive.")
 
     def _append(self, data: bytes) -> None:

@@ -20,10 +20,14 @@ from crossfeed.sources.valkey.urls import SourceUrl, parse_url
 
 _SENTINEL_TIMEOUT_SECONDS = 2.0
 _MAX_PEER_PING_MS = 1000
+_MAX_PRIMARY_SILENCE_MS = 3000  # A Sentinel sends a PING every second.
 _SLOT_COUNT = 16384
 
-ReplicaStates = dict[Address, Literal["promotable", "down", "excluded"]]
-"""The replicas that Sentinel or a cluster knows. An `excluded` one is configured never to be promoted."""
+ReplicaState = Literal["promotable", "successor", "down", "excluded"]
+"""A `successor` is promotable while a quorum of Sentinels cannot reach its primary. An `excluded` replica is
+configured never to be promoted."""
+
+ReplicaStates = dict[Address, ReplicaState]
 
 
 class Primary(NamedTuple):
@@ -168,28 +172,45 @@ def find_sentinel_primary(
     raise next(result for result in results if isinstance(result, CrossfeedError))
 
 
-def list_sentinel_replicas(context: ShardContext, url: SourceUrl, primary: Address) -> ReplicaStates | None:
-    """Return None if no Sentinel lists them. A replica is `promotable` if any Sentinel considers it so."""
+def list_sentinel_replicas(
+    context: ShardContext, url: SourceUrl, primary: SentinelPrimary
+) -> ReplicaStates | None:
+    """Return None if no Sentinel lists them. A replica is `promotable` if any Sentinel considers it so.
 
-    def ask_sentinel(address: Address) -> list[list[bytes]] | None:
+    Raises `TransientError` if `primary` has been replaced, since its successor is then no longer listed.
+    """
+
+    def ask_sentinel(address: Address) -> list | None:
+        requests = [("SENTINEL", name, primary.service) for name in ("REPLICAS", "MASTER")]
         try:
             with closing(Connection(context, address, url.sentinel_login, _SENTINEL_TIMEOUT_SECONDS)) as link:
-                return link.execute("SENTINEL", "REPLICAS", url.sentinel_service or "")
+                replies = link.execute_pipeline(requests)
         except CrossfeedError:
             return None
+        return replies if all(isinstance(reply, list) for reply in replies) else None
 
-    results = map_in_threads(ask_sentinel, url.addresses, len(url.addresses))
-    listings = [result for result in results if result is not None]
+    results = list(filter(None, map_in_threads(ask_sentinel, url.addresses, len(url.addresses))))
+    listings = [listing for listing, _ in results]
+    suspicion_count, quorum = 0, len(results)
+    for _, item in results:
+        fields = dict(zip(item[::2], item[1::2], strict=True))
+        address = Address(fields[b"ip"].decode(), int(fields[b"port"]))
+        if address == primary.address:
+            suspicion_count += int(fields[b"last-ok-ping-reply"]) > _MAX_PRIMARY_SILENCE_MS
+            quorum = min(quorum, int(fields[b"quorum"]))
+        elif int(fields[b"config-epoch"]) > primary.epoch:
+            raise TransientError(f"{context.label} ({primary.address}): Sentinel has promoted {address}.")
+    live_state: ReplicaState = "successor" if suspicion_count >= quorum else "promotable"
     states: ReplicaStates = {}
     for item in chain.from_iterable(listings):
         fields = dict(zip(item[::2], item[1::2], strict=True))
         address = Address(fields[b"ip"].decode(), int(fields[b"port"]))
         # The port 0 is capture's. During a failover, the new primary is still listed.
-        if address.port and address != primary and states.get(address) != "promotable":
+        if address.port and address != primary.address and states.get(address) != live_state:
             is_excluded = fields[b"slave-priority"] == b"0"
             # A replaced primary has no `master-host` until it is a replica, and cannot be promoted before.
             is_down = b"s_down" in fields[b"flags"] or fields[b"master-host"] == b"?"
-            states[address] = "excluded" if is_excluded else "down" if is_down else "promotable"
+            states[address] = "excluded" if is_excluded else "down" if is_down else live_state
     return states if listings else None
 
 
