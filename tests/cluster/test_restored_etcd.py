@@ -1,17 +1,21 @@
 """A cluster whose etcd is replaced by a backup."""
 
 import shutil
+import time
 from contextlib import suppress
 
+import psutil
 import psycopg
 import pytest
 
 from crossfeed.config.loader import load_config
 from crossfeed.storage.etcd import EtcdMetadataStore
+from crossfeed.storage.history import read_history
 from crossfeed.storage.pipeline_storage import open_existing_storage
-from crossfeed.testbed.servers import EtcdCluster
+from crossfeed.testbed.servers import EtcdCluster, MinioServer
 from tests.cli.support import execute_sql, list_replication_objects
 from tests.cluster.nodes import NodeCluster
+from tests.pausing import pause_processes
 from tests.waiting import wait_until
 
 VIEWS = {"ids": "SELECT id FROM east.orders"}
@@ -72,7 +76,44 @@ def test_no_read_goes_back_across_a_restore(tmp_path, minio, create_database, lo
         execute_sql(url, "INSERT INTO orders VALUES (6, 0)")
         wait_until(has_new_row_everywhere)
         assert list_replication_objects(url) == replication_objects
+        assert "the definitions are the backup's" in str(cluster.read_problem())
         wait_until(
             lambda: lost_names.isdisjoint([*objects.list_names("views"), *objects.list_names("captures")])
         )
         wait_until(has_new_row_everywhere)
+
+
+@pytest.mark.parametrize("has_object_store", [True, False])
+def test_gateway_that_was_paused_since_the_backup_does_not_answer(
+    tmp_path, create_database, long_etcd_timeout, has_object_store
+):
+    """Every node that has seen the lost commits is dead."""
+    url = create_database()
+    with (
+        EtcdCluster(tmp_path / "etcd") as etcd,
+        MinioServer(tmp_path / "minio") as minio,
+        NodeCluster(tmp_path, etcd, minio, {"east": url}) as cluster,
+    ):
+        cluster.start_all_roles(VIEWS)
+        cluster.wait_for_rows("ids", [(1,), (2,)])
+        paused_gateway, cluster.gateway = cluster.gateway, cluster.start_node("gateway", VIEWS)
+        with pause_processes(psutil.Process(paused_gateway.pid)):
+            data_directory = etcd.members[0].data_directory / "member"
+            etcd.kill()
+            shutil.copytree(data_directory, tmp_path / "backup")
+            etcd.start()
+            execute_sql(url, "INSERT INTO orders VALUES (3, 0)")
+            cluster.wait_for_rows("ids", [(1,), (2,), (3,)])
+            cluster.coordinator.stop()
+            for node in set(cluster.nodes) - {paused_gateway}:
+                node.kill()
+            etcd.kill()
+            shutil.rmtree(data_directory)
+            shutil.copytree(tmp_path / "backup", data_directory)
+            etcd.start()
+            if not has_object_store:
+                minio.kill()
+            time.sleep(2)  # A shorter gap is not compared with the object store.
+        with pytest.raises(psycopg.Error):
+            execute_sql(paused_gateway.url, "SELECT * FROM ids")
+        assert read_history(cluster.metadata).needs_recovery or not has_object_store

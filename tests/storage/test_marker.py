@@ -100,3 +100,13 @@ def test_unwritable_id_file_is_kept_in_the_state_directory(tmp_path, monkeypatch
 def test_id_file_does_not_refuse_other_storage(tmp_path):
     first = open_storage(load_storage_config(tmp_path, "first"))
     assert open_storage(load_storage_config(tmp_path, "second")).pipeline_id != first.pipeline_id
+
+
+def test_users_file_with_the_id_files_name_is_kept(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "user_state"))
+    (user_path := tmp_path / "crossfeed.pipeline").write_text("pipeline { agent any }")
+    open_storage(config := load_storage_config(tmp_path, "data"))
+    assert user_path.read_text() == "pipeline { agent any }"
+    (tmp_path / "data").rename(tmp_path / "unmounted")
+    with pytest.raises(ConfigError, match="user_state"):
+        open_storage(config)

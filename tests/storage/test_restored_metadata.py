@@ -21,7 +21,7 @@ from crossfeed.storage.marker import check_marker
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.storage.records import ShardId, read_capture_records, read_catalog
+from crossfeed.storage.records import CATALOG_KEY, Catalog, ShardId, read_capture_records, read_catalog
 from tests.serving.gateway import store_record
 from tests.storage.test_marker import load_storage_config
 
@@ -124,3 +124,12 @@ def test_interrupted_recovery_is_finished_by_the_next_node(pipeline, monkeypatch
         PipelineGuard(open_storage(pipeline.config)).check_pipeline()
     PipelineGuard(storage := recover_if_outdated(open_storage(pipeline.config))).check_pipeline()
     assert storage.era == 1
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no object is written before a read")
+def test_new_node_detects_the_loss_of_a_commit_after_the_last_copy(pipeline):
+    metadata = pipeline.storage.metadata
+    store_record(metadata, CATALOG_KEY, Catalog(next_build=2))
+    metadata.delete(CATALOG_KEY)
+    with pytest.raises(OutdatedMetadataError):
+        PipelineGuard(pipeline.storage).check_pipeline()

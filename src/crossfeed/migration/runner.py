@@ -20,7 +20,7 @@ from dataclasses import replace
 import msgspec
 
 from crossfeed.cluster.runtime.lease import Lease
-from crossfeed.cluster.runtime.recovery import recover_if_outdated
+from crossfeed.cluster.runtime.recovery import discard_outdated_builds, recover_if_outdated
 from crossfeed.config.pipeline import Config
 from crossfeed.migration.flat_rows import publish_flat_rows
 from crossfeed.migration.plans import upgrade_plans
@@ -60,6 +60,7 @@ def _run_steps(config: Config, steps: Sequence[MigrationStep], end_index: int) -
     if (storage := open_unmigrated_storage(config)) is None:
         return recover_if_outdated(open_storage(config))
     _logger.info("migrating the storage to format %d", FORMAT_VERSION)
+    discard_outdated_builds(storage)
     while _run_next_step(config, storage, steps, end_index):
         pass
     return recover_if_outdated(storage)

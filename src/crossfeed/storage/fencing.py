@@ -38,6 +38,14 @@ class FencedMetadataStore(MetadataStore):
 
         return cls(store, fence_key, OwnedRecord.acquire(store, fence_key, int, claim_fence).revision)
 
+    def reacquire(self) -> Self:
+        """Fence this instance, with its requests that are under way, and return one of the same epoch."""
+        if (fence := self._store.get(self._fence_key)) is None:
+            raise FencedError(f"{self._fence_key} has been deleted")
+        revisions = self.commit_transaction({}, {self._fence_key: fence.value})
+        assert revisions is not None
+        return type(self)(self._store, self._fence_key, revisions[self._fence_key])
+
     def is_fenced(self) -> bool:
         fence = self._store.get(self._fence_key)
         return fence is None or fence.revision != self._fence_revision

@@ -2,6 +2,7 @@
 
 After it commits versions, the coordinator increments the `HistoryRecord`, and then copies it to the object
 store. So metadata is outdated if its record is below a copy, or below one that a process has read before.
+A gateway also compares the versions that it has served, since the record trails the commits.
 The store's revisions play no part, because other programs' writes also raise them.
 
 Whoever finds that out stores `OUTDATED_KEY`, after which no node confirms a version or takes a lease.
@@ -27,6 +28,8 @@ OUTDATED_KEY = f"{PIPELINE_KEY}-outdated"
 NUMBERS_PER_ERA = 10**12
 """Of epochs, writers and versions."""
 GENERATIONS_PER_ERA = 10**6
+FLUSH_TIMEOUT = 2.0
+"""The seconds that a coordinator has, after SIGINT or SIGTERM, to count its last commits."""
 # The only objects that are overwritten. They alternate, so that a torn write leaves the previous copy.
 _COPY_NAMES = ("history/0", "history/1")
 

@@ -7,7 +7,10 @@ The metadata store's keys have no pipeline id, and builds and manifests are numb
 
 import asyncio
 import math
+import re
 import time
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 from crossfeed.model.errors import ConfigError, TransientError
@@ -20,10 +23,15 @@ from crossfeed.storage.history import (
     read_history,
     read_history_copy,
 )
+from crossfeed.storage.metadata_store import ABSENT
 from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.records import ViewRecord
 
 _MAX_CHECK_GAP = 2.0
 """A process that has not read the record for this many seconds may have missed the commits that are lost."""
+_COPY_READ_TIMEOUT, _RENEWAL_TIMEOUT, _RENEWAL_POLL_INTERVAL = 0.5, 3.0, 0.1
+_LEASE_PREFIX = "leases/"
+_GUARDED_LEASE_PATTERN = re.compile(rf"{_LEASE_PREFIX}(coordinator|exporter|captures/.+/\d+)")
 
 
 class PipelineGuard:
@@ -37,18 +45,34 @@ class PipelineGuard:
     def check_pipeline(self) -> None:
         """Raise TransientError unless the records that were just read are current ones of this pipeline.
 
-        Only the first call, and one after a gap, read the object store.
+        Only the first call, and one after a gap, need more than one read of the metadata store.
         """
         checked_at, started_at = self._checked_at, time.monotonic()
         state = self._read_state()
         if state.pipeline_id == self._storage.pipeline_id and time.monotonic() - checked_at > _MAX_CHECK_GAP:
-            self._known_record = max(read_history_copy(self._storage.objects), self._known_record)
+            self._wait_for_copy_or_renewal()
             started_at, state = time.monotonic(), self._read_state()
         if state.pipeline_id != self._storage.pipeline_id:
             raise TransientError(f"pipeline {self._storage.pipeline_id} is not in the metadata store")
         if self._has_era_ended(state):
             raise OutdatedMetadataError
         self._checked_at = started_at
+
+    def read_copy(self) -> None:
+        """Make the next check compare the record with its current copy."""
+        self._known_record = max(read_history_copy(self._storage.objects), self._known_record)
+
+    def check_versions(self, served: Iterable[ViewRecord], stored: Iterable[ViewRecord]) -> None:
+        """End the era if a build's `stored` version is below one that was `served` before it was read.
+
+        The history record does not count the newest commits yet.
+        """
+        versions = {record.build: record.version or 0 for record in stored}
+        if any(versions.get(record.build, math.inf) < (record.version or 0) for record in served):
+            state = self._read_state()
+            if state.pipeline_id == self._storage.pipeline_id and not self._has_era_ended(state):
+                self._mark_outdated(state)
+            raise OutdatedMetadataError
 
     async def raise_on_replacement(self, interval_seconds: float) -> None:
         """Raise ConfigError once another pipeline exists, or OutdatedMetadataError once the era ends."""
@@ -67,6 +91,32 @@ class PipelineGuard:
             if self._has_era_ended(state):
                 raise OutdatedMetadataError
 
+    def _wait_for_copy_or_renewal(self) -> None:
+        """Read the copy. If the object store fails or is slow, the renewal of a lease replaces that.
+
+        The holder has passed this check, and its compare-and-swap fails in a store that lacks its last write.
+        """
+        executor = ThreadPoolExecutor(1)
+        copy_read = executor.submit(self.read_copy)
+        executor.shutdown(wait=False)
+        if wait([copy_read], _COPY_READ_TIMEOUT).done and not copy_read.exception():
+            return
+        deadline, first_revision = time.monotonic() + _RENEWAL_TIMEOUT, self._read_lease_revision()
+        while not (copy_read.done() and (not copy_read.exception() or time.monotonic() > deadline)):
+            time.sleep(_RENEWAL_POLL_INTERVAL)
+            if self._read_lease_revision() > first_revision:
+                return
+        copy_read.result()
+
+    def _read_lease_revision(self) -> int:
+        entries = self._storage.metadata.get_prefix(_LEASE_PREFIX)
+        keys = filter(_GUARDED_LEASE_PATTERN.fullmatch, entries)
+        return max((entries[key].revision for key in keys), default=ABSENT)
+
+    def _mark_outdated(self, state: HistoryState) -> None:
+        era = max(state.record.era, state.outdated_era or 0)
+        self._storage.metadata.commit_transaction({HISTORY_KEY: state.revision}, {OUTDATED_KEY: b"%d" % era})
+
     def _has_era_ended(self, state: HistoryState) -> bool:
         return state.needs_recovery or state.record.era != self._storage.era
 
@@ -76,6 +126,5 @@ class PipelineGuard:
         if state.pipeline_id == self._storage.pipeline_id:
             self._known_record = max(self._known_record, state.record)
             if state.record < known:
-                mark = {OUTDATED_KEY: b"%d" % (state.outdated_era or 0)}
-                self._storage.metadata.commit_transaction({HISTORY_KEY: state.revision}, mark)
+                self._mark_outdated(state)
         return state

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 from crossfeed.config.pipeline import Config
+from crossfeed.model.errors import ConfigError
 
 _logger = logging.getLogger(__name__)
 
@@ -39,13 +40,18 @@ def _list_paths(config: Config) -> list[Path]:
 
 def read_id_files(config: Config) -> dict[Path, PipelineIdFile]:
     """Return the id files that were written for the storage of `config`."""
-    files = {}
-    for path in _list_paths(config):
-        with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
-            item = msgspec.json.decode(path.read_bytes(), type=PipelineIdFile)
-            if (item.storage_url, item.local_directory) == (config.storage.url, str(config.local_directory)):
-                files[path] = item
-    return files
+    location = (config.storage.url, str(config.local_directory))
+    return {
+        path: item
+        for path in _list_paths(config)
+        if (item := _read_id_file(path)) and (item.storage_url, item.local_directory) == location
+    }
+
+
+def _read_id_file(path: Path) -> PipelineIdFile | None:
+    with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return msgspec.json.decode(path.read_bytes(), type=PipelineIdFile)
+    return None
 
 
 def write_id_file(config: Config, pipeline_id: str, metadata_location: str) -> None:
@@ -54,6 +60,8 @@ def write_id_file(config: Config, pipeline_id: str, metadata_location: str) -> N
         return
     for path in paths:
         with suppress(OSError):
+            if path.exists() and path.stat().st_size and not _read_id_file(path):
+                continue  # The user's own file has that name.
             path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(msgspec.json.encode(contents) + b"\n")
             return
@@ -67,4 +75,8 @@ def write_id_file(config: Config, pipeline_id: str, metadata_location: str) -> N
 def delete_id_files(config: Config, pipeline_id: str) -> None:
     for path, contents in read_id_files(config).items():
         if contents.pipeline_id == pipeline_id:
-            path.unlink()
+            try:
+                path.unlink()
+            except OSError as error:
+                hint = "Delete it, and run the command again."
+                raise ConfigError(f"cannot delete the id file {path}: {error.strerror}", hint) from None

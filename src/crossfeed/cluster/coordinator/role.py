@@ -11,10 +11,7 @@ from crossfeed.cluster.configuration.settings_check import relay_settings_reques
 from crossfeed.cluster.coordinator.builds.maintainer import Builds, ViewMaintainer
 from crossfeed.cluster.coordinator.builds.upgrades import request_upgrade_repairs
 from crossfeed.cluster.coordinator.catalog_owner import CatalogOwner
-from crossfeed.cluster.coordinator.commits.history_writer import (
-    advance_history_continuously,
-    delete_earlier_eras,
-)
+from crossfeed.cluster.coordinator.commits.history_writer import HistoryWriter, delete_earlier_eras
 from crossfeed.cluster.coordinator.commits.view_store import ViewStore, open_view_record
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.query_nodes import QueryNodeCoordinator
@@ -111,7 +108,7 @@ class _ActiveCoordinator:
                 self._membership, self._storage.metadata, self._lease.epoch, lambda: self._catalog
             )
             tasks.create_task(serving.run())
-            tasks.create_task(advance_history_continuously(self._storage))
+            tasks.create_task(HistoryWriter(self._storage).run())
             tasks.create_task(delete_earlier_eras(self._storage))
             tasks.create_task(self._clock.store_periodically(self._storage.metadata))
             await self._report_until_migrated()

@@ -22,6 +22,7 @@ from crossfeed.cluster.runtime.lease import (
 )
 from crossfeed.cluster.transport.messages import Attempt
 from crossfeed.model.errors import FencedError, TransientError
+from crossfeed.storage.definition_records import DefinitionProblem, store_problem
 from crossfeed.storage.fencing import FencedMetadataStore
 from crossfeed.storage.history import (
     GENERATIONS_PER_ERA,
@@ -51,15 +52,14 @@ from crossfeed.storage.segments import Stream, is_stream_name, parse_stream_name
 from crossfeed.storage.serving_records import SERVING_PREFIX
 
 _CAUSE = "the metadata store had lost commits"
+_DEFINITIONS_NOTICE = "the definitions are the backup's until `crossfeed apply` or `run` applies a file"
 _logger = logging.getLogger(__name__)
 
 
 def recover_if_outdated(storage: PipelineStorage) -> PipelineStorage:
     """Return `storage` in its current era. If the object store is down, `PipelineGuard` checks it later."""
     while True:
-        copy = HistoryRecord()
-        with suppress(TransientError):
-            copy = read_history_copy(storage.objects)
+        copy = _try_read_copy(storage)
         state = read_history(storage.metadata, copy)
         if state.pipeline_id != storage.pipeline_id:
             return storage
@@ -75,10 +75,31 @@ def recover_if_outdated(storage: PipelineStorage) -> PipelineStorage:
         if read_history_copy(storage.objects) != copy:
             _logger.warning("the metadata is outdated, and another node is writing to storage.url")
             continue
-        _logger.error("%s, as after the restore of a backup. Every view is loaded again", _CAUSE)
+        _logger.error(
+            "%s, as after the restore of a backup. Every view is loaded again, and %s. An export that "
+            "reports another writer needs its table deleted",
+            _CAUSE,
+            _DEFINITIONS_NOTICE,
+        )
         record = HistoryRecord(max(state.record.era, state.outdated_era, copy.era) + 1)
         writes = {HISTORY_KEY: msgspec.msgpack.encode(record), OUTDATED_KEY: None}
         storage.metadata.commit_transaction({HISTORY_KEY: state.revision}, writes)
+
+
+def discard_outdated_builds(storage: PipelineStorage) -> None:
+    """For a backup that still needs migration, which would read objects that have been deleted since."""
+    state = read_history(storage.metadata, _try_read_copy(storage))
+    if state.outdated_era is not None:
+        metadata = FencedMetadataStore(storage.metadata, HISTORY_KEY, state.revision)
+        with suppress(FencedError):
+            for key in metadata.get_prefix(VIEW_RECORD_PREFIX):
+                metadata.delete(key)
+
+
+def _try_read_copy(storage: PipelineStorage) -> HistoryRecord:
+    with suppress(TransientError):
+        return read_history_copy(storage.objects)
+    return HistoryRecord()
 
 
 def is_view_object_of_earlier_era(name: str, era: int) -> bool:
@@ -120,6 +141,7 @@ def _reset_records(storage: PipelineStorage, record: HistoryRecord) -> None:
     OwnedRecord.acquire(metadata, CATALOG_KEY, Catalog, remove_builds)
     for key in [*metadata.get_prefix(VIEW_RECORD_PREFIX), *metadata.get_prefix(SERVING_PREFIX)]:
         metadata.delete(key)
+    store_problem(metadata, DefinitionProblem("the restored pipeline", _DEFINITIONS_NOTICE, is_pending=True))
     metadata.commit_transaction({}, {HISTORY_KEY: msgspec.msgpack.encode(replace(record, sequence=1))})
 
 

@@ -33,6 +33,7 @@ from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot
 from crossfeed.storage.serving_records import (
     DIRECTORY_KEY,
+    SERVED_RECORD_PREFIX,
     SERVING_PREFIX,
     UPPER_BOUNDS_KEY,
     ServingDirectory,
@@ -152,8 +153,14 @@ class ServedViews:
 
     def _update_views(self, builds: Mapping[int, BuildReports], link_problem: str | None) -> ServingDirectory:
         entries = self._metadata.get_prefix(SERVING_PREFIX)
+        stored = {
+            key: msgspec.msgpack.decode(entry.value, type=ViewRecord)
+            for key, entry in entries.items()
+            if key.startswith(SERVED_RECORD_PREFIX)
+        }
         if self._guard:
             self._guard.check_pipeline()
+            self._guard.check_versions(self._served.values(), stored.values())
         if entry := entries.get(UPPER_BOUNDS_KEY):
             self._upper_bounds = msgspec.msgpack.decode(entry.value, type=VersionRanks)
         if entry := entries.get(DIRECTORY_KEY):
@@ -170,8 +177,7 @@ class ServedViews:
         for item in builds.values():
             records[item.report.record.name].append(item.report.record)
         for name, build in newest_builds.items():
-            entry, problem = entries.get(get_served_key(name)), directory.problems.get(name)
-            served = msgspec.msgpack.decode(entry.value, type=ViewRecord) if entry else None
+            served, problem = stored.get(get_served_key(name)), directory.problems.get(name)
             newest = builds.get(build)
             pending = (
                 newest.build_pending_status(problem, records[name])

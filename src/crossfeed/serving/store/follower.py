@@ -146,10 +146,13 @@ class Follower:
     async def read_committed_records(self, metadata: MetadataStore) -> ViewSnapshot:
         """Learn the builds and their newest records from the metadata store."""
 
+        served_records = [item.served for item in self._builds.values() if item.served]
+
         def read_snapshot() -> ViewSnapshot:
             snapshot = read_view_snapshot(metadata)
             if self._guard:
                 self._guard.check_pipeline()
+                self._guard.check_versions(served_records, snapshot.records.values())
             return snapshot
 
         snapshot = await asyncio.to_thread(read_snapshot)
