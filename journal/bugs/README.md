@@ -353,9 +353,10 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A local object with a bad sector never counted as lost](storage/object-with-an-io-error.md)
 - [A paused process holds the metadata file's write lock (open)](storage/paused-writer-of-the-metadata-file.md)
 - [A view that was removed during an outage of the object store kept its objects](storage/removed-view-leaks-objects.md)
+- [The detection of a restore failed queries during an outage, and missed the newest commits](storage/restore-detection-during-outages-and-stops.md)
 - [A gateway continued its saved rows in the history of a restored backup](storage/restored-backup-repeats-manifest-names.md)
 - [Leads about restored, copied, dropped and lost storage](storage/restored-etcd-and-copied-pipelines.md)
-- [Restored metadata took readers back](storage/restored-metadata-starts-a-new-era.md)
+- [Restored metadata took readers back](storage/restored-metadata-starts-a-new-era.md) *(superseded in part)*
 - [A malformed S3 endpoint crashed the exporter](storage/s3-malformed-endpoint.md)
 - [A start without the storage volume creates a second pipeline](storage/unmounted-volume-starts-a-second-pipeline.md) *(superseded)*
 - [STOP-18: one view's unreadable manifest stopped all views](storage/unreadable-manifest.md)
