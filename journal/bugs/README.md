@@ -133,8 +133,9 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A blocked coordinator kept reporting `fresh` to Prometheus](operations/metrics-repeat-an-old-sample.md)
 - [ROW-20 and STOP-17: plans and chunks from format 1 without error columns](operations/migrated-plan-without-error-columns.md)
 - [The nodes of `crossfeed run` imported the user's files](operations/nodes-import-from-the-working-directory.md)
-- [Each process had a query budget of its own](operations/one-query-budget-for-all-processes.md)
+- [Each process had a query budget of its own](operations/one-query-budget-for-all-processes.md) *(superseded in part)*
 - [SEC-9: rows travelled unencrypted off loopback by default](operations/plaintext-off-loopback.md)
+- [A slow metadata store stopped a capture that has a query budget](operations/query-budget-without-writes-from-capture.md)
 - [A view whose SQL is now refused kept publishing wrong rows](operations/refused-view-kept-its-old-plan.md)
 - [`status` showed a removed shard's capture as missing](operations/removed-capture-shown-as-missing.md)
 - [LIMIT-4: SIGHUP with an unedited older file undid a later apply](operations/sighup-reverts-applied-revision.md)

@@ -1,5 +1,7 @@
 # Each process had a query budget of its own
 
+> Superseded in part by [A slow metadata store stopped a capture that has a query budget](query-budget-without-writes-from-capture.md).
+
 Capture, the coordinator's planning, its estimates and each command had a limiter each. An expected failure showed 40 queries in
 a second under `max_queries_per_second = 20`.
 

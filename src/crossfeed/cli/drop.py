@@ -22,6 +22,8 @@ from crossfeed.cluster.capture.identity import create_previous_source, drop_logs
 from crossfeed.cluster.capture.previous_logs import PreviousLogs
 from crossfeed.cluster.capture.retention import abandon_log
 from crossfeed.cluster.capture.url_files import UrlFiles
+from crossfeed.cluster.configuration.settings_check import SETTINGS_CHECK_KEY
+from crossfeed.cluster.coordinator.builds.upgrades import UPGRADE_REPAIRS_KEY
 from crossfeed.cluster.runtime.clock import CLOCK_KEY
 from crossfeed.cluster.runtime.lease import LEASE_DURATION
 from crossfeed.cluster.runtime.recovery import recover_if_outdated
@@ -29,6 +31,7 @@ from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.model.names import match_name
 from crossfeed.monitoring.report import STATUS_KEY
+from crossfeed.sources.shared_budget import QUERY_BUDGET_PREFIX
 from crossfeed.storage.definition_records import (
     DEFINITIONS_PREFIX,
     REQUEST_FENCE_KEY,
@@ -69,7 +72,16 @@ _KEY_PREFIXES = (
     SERVING_PREFIX,
     CAPTURE_RECORD_PREFIX,
     EXPORT_RECORD_PREFIX,
+    QUERY_BUDGET_PREFIX,
     _LEASE_PREFIX,
+)
+_SINGLE_KEYS = (
+    CLOCK_KEY,
+    DAMAGED_BUILDS_KEY,
+    REQUEST_FENCE_KEY,
+    SETTINGS_CHECK_KEY,
+    STATUS_KEY,
+    UPGRADE_REPAIRS_KEY,
 )
 _LOCAL_FILE_PATTERN = re.compile(
     r"metadata\.sqlite3(-wal|-shm|-revision)?|(run|gateway(-\d+)?|query-\d+)\.lock"
@@ -325,10 +337,7 @@ def _delete_pipeline(config: Config, storage: PipelineStorage) -> None:
     for prefix in _KEY_PREFIXES:
         for key in storage.metadata.get_prefix(prefix):
             storage.metadata.delete(key)
-    storage.metadata.delete(CLOCK_KEY)
-    storage.metadata.delete(DAMAGED_BUILDS_KEY)
-    storage.metadata.delete(REQUEST_FENCE_KEY)
-    storage.metadata.delete(STATUS_KEY)
+    storage.metadata.commit_transaction({}, dict.fromkeys(_SINGLE_KEYS))
     delete_id_files(config, storage.pipeline_id)
     storage.metadata.commit_transaction({}, dict.fromkeys([PIPELINE_KEY, HISTORY_KEY, OUTDATED_KEY]))
     _delete_local_files(config)

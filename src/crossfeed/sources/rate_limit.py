@@ -4,11 +4,13 @@ import math
 import random
 import threading
 import time
-from collections.abc import Callable
-from typing import TypeVar
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from typing import ClassVar, TypeVar
 
 from crossfeed.model.errors import TransientError
-from crossfeed.sources.shared_budget import SharedBudget
+from crossfeed.sources.shared_budget import CaptureBudget, MemberBudget
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.pipeline_storage import PipelineStorage
 
@@ -32,38 +34,56 @@ class ThrottledError(TransientError):
         self.retry_after_seconds = retry_after_seconds
 
 
+class WaitTimer:
+    """The time that a thread has waited for query budgets since `start`. Any thread may read it."""
+
+    _current: ClassVar[ContextVar["WaitTimer | None"]] = ContextVar("wait_timer", default=None)
+
+    def __init__(self) -> None:
+        self._total_and_start = (0.0, math.inf)
+
+    def start(self) -> None:
+        self._current.set(self)
+
+    def get_seconds(self) -> float:
+        total_seconds, started_at = self._total_and_start
+        return total_seconds + max(time.monotonic() - started_at, 0.0)
+
+    @classmethod
+    @contextmanager
+    def count_wait(cls) -> Iterator[None]:
+        timer = cls._current.get() or cls()
+        timer._total_and_start = (timer.get_seconds(), time.monotonic())
+        yield
+        timer._total_and_start = (timer.get_seconds(), math.inf)
+
+
 class RateLimiter:
-    """Spaces requests evenly across threads, so that no window exceeds `requests_per_second`.
+    """Spaces requests evenly across threads, so that no window exceeds `requests_per_second`."""
 
-    With a `budget`, the rate is this process's current share of that.
-    """
-
-    def __init__(self, requests_per_second: float | None, budget: SharedBudget | None = None) -> None:
+    def __init__(self, requests_per_second: float | None) -> None:
         self._rate = requests_per_second
-        self._budget = budget
         self._last_start = -math.inf
         self._reserved_until = 0.0
         self._lock = threading.Lock()
-        self._thread_state = threading.local()
 
     def acquire(self) -> None:
         """Block until one more request may be sent."""
-        if self._rate is None:
-            return
-        called_at, reserved_rate = time.monotonic(), math.inf
-        # A start that was reserved before another process joined the budget is too early.
-        while (rate := self._budget.fetch_rate() if self._budget else self._rate) < reserved_rate:
-            with self._lock:
-                now, reserved_rate = time.monotonic(), rate
-                previous = max(self._last_start, self._budget.joined_at if self._budget else -math.inf)
-                start = self._last_start = max(now, previous + 1 / (rate * _BUDGET_SHARE))
-            if start > now:
-                time.sleep(start - now)
-        self._thread_state.wait_seconds = self.get_thread_wait_seconds() + time.monotonic() - called_at
+        if self._rate is not None:
+            with WaitTimer.count_wait():
+                self._wait_for_start(self._rate)
 
-    def get_thread_wait_seconds(self) -> float:
-        """Return the time that the calling thread has spent in `acquire`."""
-        return getattr(self._thread_state, "wait_seconds", 0.0)
+    def _wait_for_start(self, max_rate: float) -> None:
+        self._wait_at_rate(max_rate)
+
+    def _wait_at_rate(self, rate: float, earliest_previous: float = -math.inf) -> float:
+        """Reserve the next start and wait for it. Return the rate that its distance from the last implies."""
+        with self._lock:
+            now, previous = time.monotonic(), max(self._last_start, earliest_previous)
+            start = self._last_start = max(now, previous + 1 / (rate * _BUDGET_SHARE))
+        if start > now:
+            time.sleep(start - now)
+        return min(rate, 1 / ((start - previous) * _BUDGET_SHARE))
 
     def retry_fairly(self, request: Callable[[], ResultT]) -> ResultT:
         """Like `retry_throttled`. New requests wait for the next attempt of one that is long refused.
@@ -87,6 +107,36 @@ class RateLimiter:
 
 _METADATA_STORES: dict[str, MetadataStore] = {}
 _RATE_LIMITERS: dict[tuple[str, str, float, float], RateLimiter] = {}
+_CAPTURED_SHARDS: set[tuple[str, str]] = set()
+
+
+class _SharedRateLimiter(RateLimiter):
+    """Keeps to this process's current part of a shard's budget.
+
+    A start that was reserved before another process joined the budget is too early, and is reserved again.
+    """
+
+    def __init__(self, pipeline_id: str, shard_name: str, queries_per_second: float, share: float) -> None:
+        super().__init__(queries_per_second)
+        self._shard_key, metadata = (pipeline_id, shard_name), _METADATA_STORES[pipeline_id]
+        self._capture_budget = CaptureBudget(metadata, shard_name, queries_per_second)
+        self._member_budget = MemberBudget(metadata, shard_name, queries_per_second, share)
+
+    def _wait_for_start(self, max_rate: float) -> None:
+        if self._shard_key in _CAPTURED_SHARDS:
+            self._wait_as_capture(self._capture_budget)
+            return
+        budget, used_rate = self._member_budget, math.inf
+        while (rate := budget.fetch_rate()) < used_rate:
+            used_rate = self._wait_at_rate(rate, budget.joined_at)
+
+    def _wait_as_capture(self, budget: CaptureBudget) -> None:
+        """Read the metadata store only for a query that the guaranteed rate would delay."""
+        min_rate = budget.guaranteed_rate
+        is_delayed = time.monotonic() < self._last_start + 1 / (min_rate * _BUDGET_SHARE)
+        used_rate = self._wait_at_rate(budget.fetch_rate() if is_delayed else min_rate)
+        while used_rate > min_rate and (rate := budget.fetch_rate()) < used_rate:
+            used_rate = self._wait_at_rate(rate)
 
 
 def share_query_budgets(storage: PipelineStorage) -> None:
@@ -94,16 +144,26 @@ def share_query_budgets(storage: PipelineStorage) -> None:
     _METADATA_STORES[storage.pipeline_id] = storage.metadata
 
 
+@contextmanager
+def use_capture_budget(pipeline_id: str, source_name: str, shard: int) -> Iterator[None]:
+    """Give this process the active capture's part of a shard's budget."""
+    _CAPTURED_SHARDS.add(shard_key := (pipeline_id, f"{source_name}/{shard}"))
+    try:
+        yield
+    finally:
+        _CAPTURED_SHARDS.remove(shard_key)
+
+
 def get_rate_limiter(
-    pipeline_id: str, shard_name: str, queries_per_second: float | None, weight: float = 1.0
+    pipeline_id: str, source_name: str, shard: int, queries_per_second: float | None, share: float = 1.0
 ) -> RateLimiter:
-    """Return the process's limiter of a shard, which gets at most `weight` of `queries_per_second`."""
+    """Return the process's limiter of a shard, which gets at most `share` of `queries_per_second`."""
     if queries_per_second is None:
         return RateLimiter(None)
-    metadata = _METADATA_STORES.get(pipeline_id)
-    budget = SharedBudget(metadata, shard_name, queries_per_second, weight) if metadata else None
-    key = (pipeline_id, shard_name, queries_per_second, weight)
-    return _RATE_LIMITERS.setdefault(key, RateLimiter(queries_per_second * weight, budget))
+    key = (pipeline_id, f"{source_name}/{shard}", queries_per_second, share)
+    is_shared = pipeline_id in _METADATA_STORES
+    limiter = _SharedRateLimiter(*key) if is_shared else RateLimiter(queries_per_second * share)
+    return _RATE_LIMITERS.setdefault(key, limiter)
 
 
 def retry_throttled(request: Callable[[], ResultT], timeout: float = THROTTLING_TIMEOUT_SECONDS) -> ResultT:

@@ -33,7 +33,7 @@ def create_source(
         shard,
         config,
         pipeline_id,
-        get_rate_limiter(pipeline_id, f"{source_name}/{shard}", config.max_queries_per_second, budget_share),
+        get_rate_limiter(pipeline_id, source_name, shard, config.max_queries_per_second, budget_share),
         meter or EgressMeter(),
     )
     return pkgutil.resolve_name(_CONNECTOR_CLASSES[config.type])(context)

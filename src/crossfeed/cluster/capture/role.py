@@ -67,6 +67,7 @@ from crossfeed.model.errors import (
 )
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Source
+from crossfeed.sources.rate_limit import use_capture_budget
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.marker import check_marker
 from crossfeed.storage.object_store import LARGE_PROBE_SIZE, ObjectStoreError
@@ -552,18 +553,19 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
             )
             handover = asyncio.run_coroutine_threadsafe(hand_over_if_partitioned(lease), loop)
             try:
-                return _ActiveCapture(
-                    node,
-                    watcher,
-                    shard_id,
-                    lease,
-                    send_report,
-                    totals,
-                    lookups,
-                    heads,
-                    request_views,
-                    earlier_configs,
-                ).run()
+                with use_capture_budget(node.storage.pipeline_id, *shard_id):
+                    return _ActiveCapture(
+                        node,
+                        watcher,
+                        shard_id,
+                        lease,
+                        send_report,
+                        totals,
+                        lookups,
+                        heads,
+                        request_views,
+                        earlier_configs,
+                    ).run()
             except (FencedError, TransientError) as error:
                 _logger.warning("waiting as a standby: %s", error)
             finally:

@@ -10,12 +10,13 @@ import random
 import tempfile
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from crossfeed.model.concurrency import map_concurrently
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.sources.base import Source
+from crossfeed.sources.rate_limit import WaitTimer
 from crossfeed.storage.object_store import create_directory
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import PIPELINE_KEY
@@ -54,26 +55,26 @@ def measure_delay(storage: PipelineStorage, directory: Path | None = None) -> fl
 
 def measure_source_delay(source: Source) -> float:
     """Return the delay of connecting to `source`, and of one query, without waits for the query budget."""
-    wait_seconds = 0.0
-
-    def send_query() -> None:
-        nonlocal wait_seconds
-        source.fetch_identity([])
-        wait_seconds = source.context.rate_limiter.get_thread_wait_seconds()
-
-    return max(_time_operation(send_query) - wait_seconds, 0.0)
+    return _time_operation(lambda: source.fetch_identity([]))
 
 
 def _time_operation(operation: Callable[[], object]) -> float:
-    """Return the delay of `operation`, which is `_TIMEOUT` if it fails."""
-    started_at, cpu_seconds = time.monotonic(), time.process_time()
+    """Return the delay of `operation`, which is `_TIMEOUT` if it fails. No wait for a query budget counts."""
+
+    def get_elapsed_seconds() -> float:
+        return time.monotonic() - started_at - budget_waits.get_seconds()
+
+    started_at, cpu_seconds, budget_waits = time.monotonic(), time.process_time(), WaitTimer()
+    future = ThreadPoolExecutor(1, initializer=budget_waits.start).submit(operation)
+    while not future.done() and (remaining_seconds := _TIMEOUT - get_elapsed_seconds()) > 0:
+        wait([future], max(remaining_seconds, _SLEEP_SECONDS))
     try:
-        ThreadPoolExecutor(1).submit(operation).result(_TIMEOUT)
+        future.result(0)
     except TimeoutError:
         pass
     except (CrossfeedError, OSError):
         return _TIMEOUT
-    return max(0.0, time.monotonic() - started_at - (time.process_time() - cpu_seconds))
+    return max(0.0, get_elapsed_seconds() - (time.process_time() - cpu_seconds))
 
 
 def _measure_stall_ratio() -> float:

@@ -16,7 +16,7 @@ from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import ViewDefinition, get_view_key, read_view_snapshot
 
 _FIRST_TRUSTED_VERSION = 1
-_REQUESTED_KEY = "upgrade-repairs-requested"
+UPGRADE_REPAIRS_KEY = "upgrade-repairs-requested"
 _REPAIR_CAUSE = "an earlier release has stored its rows"
 _logger = logging.getLogger(__name__)
 
@@ -41,7 +41,7 @@ def request_upgrade_repairs(config: Config, metadata: MetadataStore) -> None:
     """Call it before any maintainer starts. After a crash, a request may be repeated, which is harmless."""
     views = read_view_snapshot(metadata)
     builds = [d.build for d in views.catalog.definitions if d.planner_version < _FIRST_TRUSTED_VERSION]
-    if not builds or metadata.get(_REQUESTED_KEY):
+    if not builds or metadata.get(UPGRADE_REPAIRS_KEY):
         return
     # Delta Lake computes no checksums, so a comparison would read every table again.
     skipped_sources = {name for name, source in config.sources.items() if source.type == "delta"}
@@ -57,4 +57,4 @@ def request_upgrade_repairs(config: Config, metadata: MetadataStore) -> None:
         latest = request_repairs(record.latest, dict.fromkeys(shard_ids, Gap(_REPAIR_CAUSE)))
         key, revision = get_view_key(record.build), views.record_revisions[record.build]
         OwnedRecord(metadata, key, record, revision).write(record.advance(latest))
-    metadata.commit_transaction({}, {_REQUESTED_KEY: b"1"})
+    metadata.commit_transaction({}, {UPGRADE_REPAIRS_KEY: b"1"})
