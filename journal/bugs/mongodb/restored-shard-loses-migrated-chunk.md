@@ -1,5 +1,7 @@
 # A restored MongoDB shard could lose a migrated chunk unnoticed
 
+> Superseded in part by [A shard that was restored before its migration committed lost the chunk unnoticed](restore-before-a-migration-commits.md).
+
 Replaces [restore-of-one-shard.md](restore-of-one-shard.md)
 
 A migration has no change events, so the count of the last 5 s of events did not cover it. A shard that was restored to a time after the start of that interval

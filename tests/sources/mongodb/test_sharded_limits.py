@@ -1,5 +1,6 @@
 """Faults of one shard, and the promises that capture through mongos does not keep yet."""
 
+import functools
 import itertools
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -278,9 +279,9 @@ def test_changes_on_a_config_server_that_becomes_a_shard_are_captured(tmp_path):
     ):
         shipments = create_shipments(client, "embedded")
         url = get_url(shipments.database).replace(f":{other_router.port}", f":{cluster.router.port}")
-        with build_replica(url) as stopped, build_replica(url) as running:
-            stopped.backfill()
-            running.backfill()
+        with build_replica(url) as stopped, build_replica(url) as running, build_replica(url) as late:
+            for replica in (stopped, running, late):
+                replica.backfill()
             stopped.session.close()
             client.admin.command("transitionFromDedicatedConfigServer")
             catch_up_with_retries(running)
@@ -293,6 +294,9 @@ def test_changes_on_a_config_server_that_becomes_a_shard_are_captured(tmp_path):
                 for replica in (stopped, running):
                     catch_up_with_retries(replica)
                     assert len(get_rows(replica)) == 2 * key
+            # The stream that preceded the transition must not pass the changes on the config server.
+            with pytest.raises(LogGapError, match="the chunk that migrated"):
+                catch_up_with_retries(late)
 
 
 def test_lookup_in_a_collection_that_moved_with_its_database_starts_a_repair(client):
@@ -341,9 +345,8 @@ def test_restore_of_a_shard_that_loses_only_a_migrated_chunk_is_a_gap(
     with build_replica(get_url(shipments.database)) as replica:
         replica.backfill()
         back_up_shard(shard, tmp_path / "backup")
-        if (
-            is_before_position
-        ):  # The backup has restarted the shard, which would be a gap after the migration.
+        # The backup has restarted the shard, which would be a gap after the migration.
+        if is_before_position:
             catch_up_with_retries(replica)
         client.admin.command("moveChunk", shipments.full_name, find={"_id": -1}, to="shard1")
         if is_before_position:
@@ -368,6 +371,34 @@ def test_restore_is_a_gap_although_the_emptied_chunk_has_migrated_back(cluster, 
         assert list(shipments.find()) == [{"_id": 1}]
         with pytest.raises(LogGapError, match="the chunk that migrated"):
             catch_up_with_retries(replica, is_open=False)
+
+
+def test_session_that_starts_during_the_commit_of_a_migration_detects_a_restore(cluster, client, tmp_path):
+    shipments, shard = create_shipments(client, "committing"), cluster.shards[1]
+    shipments.insert_many([{"_id": -1}, {"_id": 1}])
+    with (
+        build_replica(get_url(shipments.database)) as replica,
+        pymongo.MongoClient(cluster.config_server.url) as config_server,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        replica.backfill()
+        replica.session.close()
+        back_up_shard(shard, tmp_path / "backup")
+        configure = functools.partial(config_server.admin.command, "configureFailPoint", "failCommand")
+        data = {"failCommands": ["_configsvrCommitChunkMigration"], "failInternalCommands": True}
+        data |= {"blockConnection": True, "blockTimeMS": 12_000}
+        entry_count = configure(mode={"times": 1}, data=data)["count"]
+        migration = executor.submit(
+            client.admin.command, "moveChunk", shipments.full_name, find={"_id": -1}, to="shard1"
+        )
+        config_server.admin.command(
+            "waitForFailPoint", "failCommand", timesEntered=entry_count + 1, maxTimeMS=60_000
+        )
+        restore_shard(shard, tmp_path / "backup")
+        with pytest.raises(LogGapError, match="the chunk that migrated"):
+            catch_up_with_retries(replica, is_open=False)
+        migration.result()
+        assert list(shipments.find()) == [{"_id": 1}]
 
 
 def test_restart_after_a_migration_before_the_position_is_no_gap(cluster, client):

@@ -126,7 +126,7 @@ class LogReader:
         stored_ids = self._history.shard_primary_ids
         if not (names := list_changed_shards(stored_ids, self._stream.shard_primary_ids)):
             return
-        uuids = [state.uuid for state in self._history.collections.values() if state.uuid]
+        uuids = {name: state.uuid for name, state in self._history.collections.items() if state.uuid}
         migration_time = check_migrations(self._client, names, uuids, start_time, end_time)
         # An added shard has no entry in the interval, and no event that the checkpoint includes.
         if names := [name for name in names if name in stored_ids or not stored_ids]:

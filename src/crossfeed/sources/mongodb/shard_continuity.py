@@ -18,6 +18,7 @@ than a later scan from its end. Writes between the two scans can prevent that pr
 A migrated chunk's documents have no events, so fact 2 does not cover them. `config.chunks` has the time of
 each migration's commit, which follows the recipient's copy. The entry of fact 1 must not precede that time.
 No entry can prove a migration after the interval, because a restored shard's new entries follow it too.
+A restore can also precede the commit. The donor blocks reads from the recipient's last write until then.
 """
 
 from collections.abc import Collection, Mapping
@@ -50,14 +51,16 @@ def list_changed_shards(stored_ids: Mapping[str, str], primary_ids: Mapping[str,
 
 
 def check_migrations(
-    client: Client, shard_names: Collection[str], uuids: Collection[bytes], start_time: int, end_time: int
+    client: Client, shard_names: Collection[str], uuids: Mapping[str, bytes], start_time: int, end_time: int
 ) -> int:
     """Return the time of the last migration since `start_time` that may involve `shard_names`, or 0.
 
-    `uuids` are the captured collections. Raises `LogGapError` if that time is after `end_time`.
+    `uuids` are the captured collections, by name. Raises `LogGapError` if that time is after `end_time`.
     """
+    for name in uuids:
+        client.run_command({"count": name})  # Waits for a migration that is committing.
     try:
-        migration_time = fetch_last_migration_time(client, shard_names, uuids, start_time)
+        migration_time = fetch_last_migration_time(client, shard_names, uuids.values(), start_time)
     except ConfigError:
         raise LogGapError(
             f"{client.label}: shard {min(shard_names)!r} has a new primary, and without the privilege to "
