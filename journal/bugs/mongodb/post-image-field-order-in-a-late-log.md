@@ -1,5 +1,7 @@
 # A post-image gave a `JSON` column an old field order in a late log
 
+> Superseded by [A post-image has a moved field twice, which gave a column its old value](post-image-has-a-moved-field-twice.md).
+
 Replaces [post-image-field-order.md](post-image-field-order.md)
 
 A pipeline update logs a moved field like an assigned one, and the server builds the post-image with that field at its old index. Capture already read such documents

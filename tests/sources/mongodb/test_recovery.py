@@ -199,16 +199,14 @@ def test_clone_with_writes_of_its_own_is_a_gap(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("has_post_images", "update", "expected_text", "needs_read"),
+    ("has_post_images", "update", "expected_text"),
     [
-        (False, {"$set": {"meta.a": 1}}, '{"a":1,"b":[0]}', True),
-        (True, {"$set": {"meta.a": 1}}, '{"a":1,"b":[0]}', True),
-        (True, {"$push": {"meta.b": 1}, "$unset": {"meta.a": 1}}, '{"b":[0,1]}', False),
+        (False, {"$set": {"meta.a": 1}}, '{"a":1,"b":[0]}'),
+        (True, {"$set": {"meta.a": 1}}, '{"a":1,"b":[0]}'),
+        (True, {"$push": {"meta.b": 1}, "$unset": {"meta.a": 1}}, '{"b":[0,1]}'),
     ],
 )
-def test_log_behind_the_snapshot_history_recovers(
-    database, caplog, has_post_images, update, expected_text, needs_read
-):
+def test_log_behind_the_snapshot_history_recovers(database, caplog, has_post_images, update, expected_text):
     database.command("collMod", "shipments", changeStreamPreAndPostImages={"enabled": has_post_images})
     database.shipments.insert_one({"_id": 0, "meta": {"a": 0, "b": [0]}})
     admin = database.client.admin
@@ -228,8 +226,8 @@ def test_log_behind_the_snapshot_history_recovers(
                     )
         finally:
             admin.command("setParameter", minSnapshotHistoryWindowInSeconds=300)
-        assert replica.read_batch(0) != needs_read
-        assert ("minSnapshotHistoryWindowInSeconds" in caplog.text) == needs_read
+        assert replica.read_batch(0) == has_post_images
+        assert ("minSnapshotHistoryWindowInSeconds" in caplog.text) != has_post_images
         replica.catch_up()
         assert get_rows(replica)["0"] == (expected_text,)
         assert len(get_rows(replica)) == len(read_snapshot(database.shipments, replica.checkpoint))

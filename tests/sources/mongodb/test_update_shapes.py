@@ -14,6 +14,7 @@ from tests.sources.mongodb.helpers import build_replica, get_rows, get_url, read
 SCALAR_PATHS = ["n", "dest.city", "dest.geo.zone", "legs.0.hub", "legs.2.hub", "point.1", "by_id.7"]
 JSON_PATHS = ["meta", "dest.geo", "legs.1", "tags"]
 DOCUMENT_COUNT = 12
+PADDING = "x" * 200
 
 
 def get_path(value, path):
@@ -230,3 +231,52 @@ def test_field_order_of_a_late_post_image_is_right_after_a_reconnection(database
         replica.reopen()
         replica.catch_up()
         assert_exact(replica, database.shipments, ["meta"])
+
+
+@pytest.mark.parametrize("json_update", [{"tags": [PADDING, 1]}, {"meta": {"padding": PADDING, "a": 1}}])
+def test_moved_field_has_its_new_value_although_the_post_image_has_the_old_one_too(database, json_update):
+    database.command("collMod", "shipments", changeStreamPreAndPostImages={"enabled": True})
+    document = {"_id": 1, "tags": [PADDING, 0], "meta": {"padding": PADDING, "a": 0}}
+    database.shipments.insert_one(document | {"dest": {"city": 1, "geo": {"zone": 1}, "padding": PADDING}})
+    with build_replica(get_url(database), build_columns(JSON_PATHS)) as replica:
+        replica.backfill()
+        document |= json_update | {"dest": {"padding": PADDING, "city": 2, "geo": {"zone": 2}}}
+        database.shipments.update_one({}, [{"$replaceWith": {"$literal": document}}])
+        replica.catch_up()
+        assert_exact(replica, database.shipments, JSON_PATHS)
+
+
+@pytest.mark.parametrize("names", [["a", "b", "0", "1"], ["a", "$ref", "$id", "$db"]])
+def test_post_images_give_exact_rows_without_a_read_after_random_moves(database, monkeypatch, names):
+    def change_value(value, depth):
+        """Return `value` with some fields moved to the end, assigned, added or removed."""
+        if isinstance(value, list):
+            return [change_value(item, depth - 1) for item in value] + [{}] * (generator.random() < 0.03)
+        if not isinstance(value, dict) or not depth:
+            return generator.randrange(3) if isinstance(value, int) and generator.random() < 0.2 else value
+        fields = {n: change_value(v, depth - 1) if generator.random() < 0.4 else v for n, v in value.items()}
+        for name in generator.sample(names, generator.randrange(3)):
+            old_value = fields.pop(name, {"padding": PADDING})
+            if generator.random() < 0.9:
+                fields[name] = generator.choice([old_value, old_value, 3, "text", {"a": [{"b": 0}]}])
+        return fields
+
+    monkeypatch.setattr(pending_reads, "build_snapshot_concern", lambda _: pytest.fail("a document is read"))
+    database.command("collMod", "shipments", changeStreamPreAndPostImages={"enabled": True})
+    generator, paths = random.Random(1), ["meta", "meta.a", "dest.a", "dest.b.a", "dest.0"]
+    columns = {f"c{index}": {"path": path, "type": "JSON"} for index, path in enumerate(paths)}
+    value = {"padding": PADDING, "b": {"a": 0, "padding": PADDING}}
+    documents = [{"_id": key, "meta": value, "dest": value} for key in range(30)]
+    database.shipments.insert_many(documents)
+    with build_replica(get_url(database), columns) as replica:
+        replica.backfill()
+        for _ in range(20):
+            for document in documents:
+                document |= {name: change_value(document[name], 3) for name in ("meta", "dest")}
+                database.shipments.update_one(
+                    {"_id": document["_id"]}, [{"$replaceWith": {"$literal": document}}]
+                )
+            replica.catch_up()
+            with build_replica(get_url(database), columns) as reloaded:
+                reloaded.backfill()
+            assert replica.rows == reloaded.rows

@@ -99,7 +99,10 @@ def _decode_row_events(
     new_shard_keys: RawValues,
 ) -> RowEvents:
     fields = dict(_find_columns(documents, layout.root))
-    is_partial = (updates.types != raw_bson.MISSING) | (undetermined.types != raw_bson.MISSING)
+    is_complete = documents.types != raw_bson.MISSING
+    is_partial = ~is_complete & (
+        (updates.types != raw_bson.MISSING) | (undetermined.types != raw_bson.MISSING)
+    )
     unchanged = {column.name: is_partial.copy() for column in fields}
     assignments = updates.find_fields([str(index) for index in range(len(layout.nodes))])
     for node, assigned in zip(layout.nodes, assignments, strict=True):
@@ -112,8 +115,7 @@ def _decode_row_events(
     may_move = new_shard_keys.types != raw_bson.MISSING
     shard_keys = old_shard_keys.overlay(new_shard_keys, may_move).find_fields(field_indexes)
     rows, invalid_indexes = _build_rows(layout, keys, shard_keys, fields)
-    is_upsert = is_partial | (documents.types != raw_bson.MISSING)
-    operations = np.where(is_upsert, Operation.UPSERT, Operation.DELETE).astype(np.uint8)
+    operations = np.where(is_partial | is_complete, Operation.UPSERT, Operation.DELETE).astype(np.uint8)
     old_keys = None
     if may_move.any():
         old_texts = convert_shard_keys(old_shard_keys.find_fields(field_indexes), len(keys))

@@ -28,7 +28,8 @@ from crossfeed.sources.mongodb.lookups import split_requests
 
 _MAX_HOLD_SECONDS = 5.0
 _HINT = (
-    "To avoid this, raise minSnapshotHistoryWindowInSeconds. It covers a capped collection from MongoDB 8.0."
+    "To avoid this, enable changeStreamPreAndPostImages on the collection or, unless it is capped, raise "
+    "minSnapshotHistoryWindowInSeconds."
 )
 _logger = logging.getLogger(__name__)
 

@@ -1,9 +1,9 @@
 """The aggregation pipeline that filters and projects change events in the server.
 
 Every output event has the resume token `_id` and the cluster time `t`. A row event also has the table's
-index `c`, the document's `_id` as `k`, and at most one of these; with none, it is a delete:
+index `c`, the document's `_id` as `k`, and some of these; with none, it is a delete:
 
-- `d`: the whole document's needed fields.
+- `d`: the whole document's needed fields. If there is a `u` too, its values take precedence.
 - `u`: for each assigned or removed `PathNode`, its index in `CollectionLayout.nodes` and its new value.
 - `x`: the event does not determine the new values.
 
@@ -17,8 +17,9 @@ changes only if the list has its path or an ancestor, which gives the new value,
 with descendants fits only a JSON column, so only those need `x`. The exception is a field whose name
 contains a dot: its path reads like a nested one, `disambiguatedPaths` reports it, and it also gives `x`.
 
-A post-image replaces `x`, unless the update assigns a field inside a JSON column. A pipeline update logs a
-moved field like an assigned one, and its post-image has that field at the old index.
+A post-image gives the value of a JSON column whose descendants change. If a pipeline update moves a field,
+the post-image can have that field twice: at its old index with the old value, and at its new index with the
+new one. A path selects the first, so such an event also has `u`. In a JSON value, `raw_bson` keeps the last.
 """
 
 from collections.abc import Sequence
@@ -37,8 +38,7 @@ UNKNOWN_SHARD_KEY_OPERATION = "unknownShardKey"
 _UPDATED = "$updateDescription.updatedFields"
 _REMOVED = "$updateDescription.removedFields"
 _TRUNCATED = "$updateDescription.truncatedArrays"
-_UPDATED_PATHS = {"$map": {"input": {"$objectToArray": _UPDATED}, "in": "$$this.k"}}
-_DISAMBIGUATED_ITEMS = {"$objectToArray": {"$ifNull": ["$updateDescription.disambiguatedPaths", {}]}}
+_DISAMBIGUATED = "$updateDescription.disambiguatedPaths"
 _IGNORED_OPERATIONS = ["createIndexes", "dropIndexes", "modify"]
 
 
@@ -70,7 +70,7 @@ def build_pipeline(layouts: Sequence[CollectionLayout], database_name: str) -> l
     ]
     is_row_event = {"$in": ["$operationType", ["update", "insert", "delete", "replace"]]}
     event = {"$cond": [is_row_event, {"$switch": {"branches": branches}}, header | {"e": description}]}
-    has_effect = [{"u": {"$ne": {}}}, {"n": {"$exists": True}}]
+    has_effect = [{"u": {"$ne": {}}}, {"d": {"$exists": True}}, {"n": {"$exists": True}}]
     matches = [{"$or": is_captured}, *filter(None, map(_match_needed_inserts, layouts))]
     return [{"$match": {"$and": matches}}, {"$replaceWith": event}, {"$match": {"$or": has_effect}}]
 
@@ -122,19 +122,21 @@ def _is_shard_key_unknown(shard_key: ShardKey) -> Expression:
         conditions.append({"$ne": ["$collectionUUID", Binary(shard_key.collection_uuid, UUID_SUBTYPE)]})
     if shard_key.paths:
         prefixes = [prefix for path in shard_key.paths for prefix in list_prefixes(path)]
-        conditions.append(
-            {"$cond": [_is_operation("update"), _is_undetermined(prefixes, shard_key.paths), False]}
-        )
+        is_undetermined = {"$or": [_has_dotted_name(prefixes), _changes_descendant(shard_key.paths)]}
+        conditions.append({"$cond": [_is_operation("update"), is_undetermined, False]})
     return {"$or": conditions}
 
 
 def _build_row_event(layout: CollectionLayout, header: dict[str, Any]) -> Expression:
     complete = header | {"d": _select_children("$fullDocument", layout.root)}
     assignments = {str(index): _build_assignment(node) for index, node in enumerate(layout.nodes)}
-    is_usable = {"$and": [_is_document("$fullDocument"), {"$not": _may_move_field(layout.json_paths)}]}
-    undetermined = {"$cond": [is_usable, complete, header | {"x": True}]}
-    is_undetermined = _is_undetermined([node.path for node in layout.nodes], layout.json_paths)
-    update = {"$cond": [is_undetermined, undetermined, header | {"u": assignments}]}
+    undetermined, assigned = header | {"x": True}, header | {"u": assignments}
+    from_post_image = {"$cond": [_is_document("$fullDocument"), complete | assigned, undetermined]}
+    update_branches = [
+        {"case": _has_dotted_name([node.path for node in layout.nodes]), "then": undetermined},
+        {"case": _changes_descendant(layout.json_paths), "then": from_post_image},
+    ]
+    update = {"$switch": {"branches": update_branches, "default": assigned}}
     branches = [
         {"case": _is_operation("update"), "then": update},
         {"case": _is_operation("delete"), "then": header},
@@ -153,37 +155,26 @@ def _build_assignment(node: PathNode) -> Expression:
     return {"$cond": [is_removed, None, _select_needed(value, node)]}
 
 
-def _is_undetermined(paths: Sequence[str], compound_paths: Sequence[str]) -> Expression:
-    """Detect an update that seems to name one of `paths`, or that is below one of `compound_paths`."""
-    has_dotted_name = [
+def _has_dotted_name(paths: Sequence[str]) -> Expression:
+    """Detect an update that only seems to name one of `paths`."""
+    conditions = [
         {"$in": ["$$this.k", list(paths)]},
         {"$ne": [{"$size": "$$this.v"}, {"$size": {"$split": ["$$this.k", "."]}}]},
     ]
-    conditions = [_build_any(_DISAMBIGUATED_ITEMS, {"$and": has_dotted_name})]
-    if compound_paths:
-        changed_paths = [
-            _UPDATED_PATHS,
-            _REMOVED,
-            {"$map": {"input": _TRUNCATED, "in": {"$concat": ["$$this.field", "."]}}},
-        ]
-        conditions.append(_build_any({"$concatArrays": changed_paths}, _is_below(compound_paths)))
-    return {"$or": conditions}
+    return _build_any({"$objectToArray": {"$ifNull": [_DISAMBIGUATED, {}]}}, {"$and": conditions})
 
 
-def _may_move_field(json_paths: Sequence[str]) -> Expression:
-    """Detect an assignment below `json_paths` to anything but an array element.
-
-    `disambiguatedPaths` lists each path in which a number is a field name.
-    """
-    is_field = [
-        {"$not": {"$regexMatch": {"input": "$$this", "regex": r"\.[0-9]+\z"}}},
-        {"$in": ["$$this", {"$map": {"input": _DISAMBIGUATED_ITEMS, "as": "item", "in": "$$item.k"}}]},
+def _changes_descendant(paths: Sequence[str]) -> Expression:
+    """Detect an update below one of `paths`."""
+    if not paths:
+        return False
+    changed_paths = [
+        {"$map": {"input": {"$objectToArray": _UPDATED}, "in": "$$this.k"}},
+        _REMOVED,
+        {"$map": {"input": _TRUNCATED, "in": {"$concat": ["$$this.field", "."]}}},
     ]
-    return _build_any(_UPDATED_PATHS, {"$and": [_is_below(json_paths), {"$or": is_field}]})
-
-
-def _is_below(paths: Sequence[str]) -> Expression:
-    return {"$or": [{"$eq": [{"$indexOfBytes": ["$$this", f"{path}."]}, 0]} for path in paths]}
+    is_below = [{"$eq": [{"$indexOfBytes": ["$$this", f"{path}."]}, 0]} for path in paths]
+    return _build_any({"$concatArrays": changed_paths}, {"$or": is_below})
 
 
 def _select_needed(value: Expression, node: PathNode) -> Expression:

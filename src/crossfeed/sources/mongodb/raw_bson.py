@@ -13,7 +13,6 @@ import numba
 import numpy as np
 import pyarrow as pa
 from bson.codec_options import CodecOptions, DatetimeConversion
-from bson.raw_bson import RawBSONDocument
 from numpy.typing import DTypeLike, NDArray
 
 MISSING = 0x00
@@ -40,6 +39,17 @@ INSIDE_ARRAY = 0xFE
 """Not a BSON type: the path continues through an array with a name that is not an index."""
 
 _CODEC_OPTIONS: CodecOptions[Any] = CodecOptions(datetime_conversion=DatetimeConversion.DATETIME_MS)
+
+
+class _Fields(dict[str, Any]):
+    """Of duplicate names, the last gives both the value and the index, as a post-image requires."""
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        self.pop(name, None)
+        dict.__setitem__(self, name, value)
+
+
+_FIELDS_OPTIONS = _CODEC_OPTIONS.with_options(document_class=_Fields)
 
 
 @dataclass(frozen=True)
@@ -117,18 +127,18 @@ class RawValues:
         return (len(value) + 8).to_bytes(4, "little") + bytes([self.types[index]]) + b"v\0" + value + b"\0"
 
     def get_python(self, index: int) -> Any:
-        """Unlike `decode_value`, keep the fields of a document that looks like a DBRef as they are."""
+        """Unlike `decode_value`, return each document as `_Fields`, even one that looks like a DBRef."""
         encoded = self.get_encoded(index)
-        if b"$ref\0" not in encoded:
-            return decode_value(encoded)
-        options = _CODEC_OPTIONS.with_options(document_class=RawBSONDocument)
-        return _convert_raw_documents(RawBSONDocument(encoded, options)["v"])
-
-
-def _convert_raw_documents(value: Any) -> Any:
-    if isinstance(value, RawBSONDocument):
-        return {name: _convert_raw_documents(child) for name, child in value.items()}
-    return list(map(_convert_raw_documents, value)) if isinstance(value, list) else value
+        value = bson.decode(encoded, _FIELDS_OPTIONS)["v"]
+        if self.types[index] not in (DOCUMENT, ARRAY) or b"$ref\0" not in encoded:
+            return value
+        fields, element = _Fields(), self.offsets[index] + 4
+        while type_code := self.data[element]:
+            offset = _skip_name(self.data, element + 1)
+            child = RawValues(self.data, np.array([type_code]), np.array([offset]))
+            fields[self.data[element + 1 : offset - 1].tobytes().decode()] = child.get_python(0)
+            element = _skip_value(self.data, type_code, offset)
+        return fields if self.types[index] == DOCUMENT else list(fields.values())
 
 
 def decode_value(encoded: bytes) -> Any:
