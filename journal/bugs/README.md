@@ -101,11 +101,13 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ROW-23: a lookup through `mongos` found nothing after `dropDatabase`](mongodb/lookup-after-drop-database.md)
 - [LIMIT-2: a pushed condition replaced a lookup's keys](mongodb/lookup-filter.md)
 - [STOP-8 and LIMIT-7: a document that had no snapshot stopped its source](mongodb/no-snapshot-at-position.md)
-- [A post-image gave a `JSON` column an old field order in a late log](mongodb/post-image-field-order-in-a-late-log.md)
+- [A post-image gave a `JSON` column an old field order in a late log](mongodb/post-image-field-order-in-a-late-log.md) *(superseded)*
 - [A post-image can have another field order than its document (fixed within the server's history)](mongodb/post-image-field-order.md) *(superseded in part)*
+- [A post-image has a moved field twice, which gave a column its old value](mongodb/post-image-has-a-moved-field-twice.md)
 - [After `removeShard`, each commit took 10 s to appear](mongodb/removed-shard.md)
+- [A shard that was restored before its migration committed lost the chunk unnoticed](mongodb/restore-before-a-migration-commits.md)
 - [ROW-35: the restore of one MongoDB shard could go unnoticed](mongodb/restore-of-one-shard.md) *(superseded in part)*
-- [A restored MongoDB shard could lose a migrated chunk unnoticed](mongodb/restored-shard-loses-migrated-chunk.md)
+- [A restored MongoDB shard could lose a migrated chunk unnoticed](mongodb/restored-shard-loses-migrated-chunk.md) *(superseded in part)*
 - [A session on a sharded MongoDB started by reading up to 300 s of the oplog again](mongodb/session-start-rereads-oplog.md)
 - [A stuck two-phase commit in another database holds a sharded source (open)](mongodb/stuck-two-phase-commit.md)
 - [Truncating an array with an empty name set another MongoDB column to NULL](mongodb/truncated-array-with-empty-name.md)
@@ -407,12 +409,14 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 ## verify
 
 - [The fallback of `verify` rejected right views, or did not finish](verify/fallback-for-failures.md)
-- [`verify` accepted a wrong keyless count that concurrent writes could explain](verify/keyless-count-under-writes.md)
+- [`verify` accepted a wrong keyless count that concurrent writes could explain](verify/keyless-count-under-writes.md) *(superseded in part)*
+- [`verify` failed on right keyless tables that the release verified](verify/keyless-table-without-a-replay.md)
 - [`verify --repair` during a rebuild left the rows wrong](verify/repair-during-rebuild.md)
 - [`verify --repair` waited for good, and skipped the later views](verify/repair-hangs-on-blocked-successor.md)
 - [`verify --repair` waited without bound for an unreachable source](verify/repair-waits-for-an-unreachable-source.md)
 - [`verify` skipped a stored row that fails the pre-filter](verify/stored-row-fails-the-prefilter.md)
 - [`verify` chose other rows among ties](verify/ties-in-verify.md)
+- [`verify` accepted a Valkey row with a missing or an extra field](verify/valkey-field-that-one-side-lacks.md)
 - [`verify` accepted two kinds of wrong row](verify/verify-accepts-wrong-rows.md) *(superseded in part)*
 - [`verify` failed after DDL on a column that the view does not use](verify/verify-after-unused-column-ddl.md)
 - [A second `verify` during a repair said that the view had no published version](verify/verify-during-a-rebuild.md)
@@ -423,7 +427,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [`verify` accepted any count of a keyless row that was being written](verify/verify-of-keyless-counts.md) *(superseded)*
 - [`verify` never finished with 250 ms of latency to S3](verify/verify-with-store-latency.md)
 - [`verify` did not finish at an unknown time zone that the view does not need](verify/verify-with-unknown-time-zone.md)
-- [`verify` accepted a wrong Valkey counter that equaled one read](verify/wrong-valkey-counter-equals-a-read.md)
+- [`verify` accepted a wrong Valkey counter that equaled one read](verify/wrong-valkey-counter-equals-a-read.md) *(superseded in part)*
 
 ## warehouses
 

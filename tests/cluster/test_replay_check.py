@@ -4,6 +4,8 @@ from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
 
 from crossfeed.model.changes import Changes
 from crossfeed.model.schema import Column, TableSchema
@@ -16,12 +18,26 @@ def build_rows(points):
     return pa.table({"id": range(len(points)), "points": points}, TABLE.arrow_schema)
 
 
-def test_last_logged_value_is_compared_unless_a_read_may_have_hidden_an_expired_field():
-    replayed = build_rows([2, 3, None, 2])
-    replay = SimpleNamespace(try_reach=None, build_rows=lambda: replayed)
-    source = SimpleNamespace(open_replay=lambda *arguments: nullcontext(replay))
+@pytest.mark.parametrize(
+    ("later_points", "expected"),
+    [([2, 2, 2, None], [(1, 3, 2)]), ([2, 2, None, 2], [(1, 3, 2), (2, None, 2), (3, 2, None)])],
+)
+def test_last_logged_value_is_compared_unless_a_read_may_have_hidden_an_expired_field(later_points, expected):
+    """Only a NULL that later replays repeat is a difference."""
+
+    def open_replay(table, keys):
+        rows = next(replayed, build_rows(later_points)).filter(pc.field("id").isin(keys["id"]))
+        return nullcontext(SimpleNamespace(try_reach=None, build_changes=lambda: Changes.from_rows(rows)))
+
+    replayed, rows = iter([build_rows([2, 3, None, 2])]), build_rows([0] * 4)
+    source = SimpleNamespace(open_replay=open_replay)
     changes = [Changes.from_rows(build_rows(points)) for points in ([1, 3, 1, 1], [2, 2, 2, None])]
-    log = SimpleNamespace(wait_until=lambda *arguments: 2, read_changes=lambda *arguments: changes)
-    source_rows, logged_rows = find_wrong_logged_rows(source, TABLE, replayed, None, log, 60)
-    assert source_rows.sort_by("id").to_pydict() == {"id": [1], "points": [3]}
-    assert logged_rows.sort_by("id").to_pydict() == {"id": [1], "points": [2]}
+    log = SimpleNamespace(wait_until=lambda *arguments: (None, 2), read_changes=lambda *arguments: changes)
+    differences = [
+        (source_row["id"], source_row["points"], logged_row["points"])
+        for part in find_wrong_logged_rows(source, TABLE, rows.select(["id"]), rows, None, log, 60)
+        for source_row, logged_row in zip(
+            part.changed.to_pylist(), part.changed_stored.to_pylist(), strict=True
+        )
+    ]
+    assert sorted(differences) == expected

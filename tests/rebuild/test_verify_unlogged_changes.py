@@ -133,3 +133,37 @@ def test_counter_is_found_although_its_error_equals_its_increments_until_the_fir
             monkeypatch.setattr(ValkeySource, "open_table_reader", increment_before_first_read)
             results = verify_view(config := load_config(path), open_storage(config), "tiers", 60)
             assert any(result.differences for result in results)
+
+
+def test_missing_or_extra_field_is_found_although_the_log_writes_its_row_after_the_first_read(
+    tmp_path, monkeypatch
+):
+    @contextmanager
+    def write_after_first_read(source, table):
+        monkeypatch.setattr(ValkeySource, "open_table_reader", open_table_reader)
+        with open_table_reader(source, table) as reader:
+            yield reader
+        for index in range(1, 6):
+            client.hset(f"tier:{index}", "points", 7)
+        client.hdel("tier:3", "points")
+        client.delete("tier:5")
+
+    script = "redis.set_repl(redis.REPL_NONE) redis.call('HSET', 'tier:1', 'tier', 'gold') "
+    script += "redis.call('DEL', 'tier:2', 'tier:3')"
+    path, open_table_reader = tmp_path / "crossfeed.toml", ValkeySource.open_table_reader
+    with build_server(tmp_path / "valkey") as server:
+        path.write_text(VALKEY_CONFIG.format(server.url))
+        client = connect(server)
+        with ObservedPipeline(path, worker_count=1) as pipeline:
+            pipeline.wait_for_status("tiers", "fresh")
+            for index in range(2, 6):
+                client.hset(f"tier:{index}", mapping={"tier": "gold", "points": 5})
+            pipeline.wait_for(lambda: len(pipeline.query("SELECT id FROM tiers")) == 4)
+            client.eval(script, 0)
+            monkeypatch.setattr(ValkeySource, "open_table_reader", write_after_first_read)
+            results = verify_view(config := load_config(path), open_storage(config), "tiers", 60)
+            assert [text for result in results for item in result.differences for text in item.examples] == [
+                "id = 3",
+                'id = 1: tier is NULL in the mirror and "gold" in the source',
+                'id = 2: tier is "gold" in the mirror and NULL in the source',
+            ]

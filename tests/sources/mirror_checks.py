@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pyarrow as pa
 from msgspec.structs import replace
 
+from crossfeed.model.errors import TransientError
 from crossfeed.planner.reductions import ReductionFinder
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.verification.database import open_scratch_database
@@ -26,7 +27,10 @@ class RecordingReplica(Replica):
         return self.checkpoint.position
 
     def wait_until(self, cursor, has_reached, stall_timeout):
-        self.read_until(lambda: has_reached(self.checkpoint), stall_timeout)
+        if not self.is_stopped:
+            self.read_until(lambda: has_reached(self.checkpoint), stall_timeout)
+        elif not has_reached(self.checkpoint):
+            raise TransientError("capture has not advanced")
         return self.checkpoint, len(self._changes)
 
     def read_changes(self, cursor, table_name, end_sequence=None):
@@ -40,7 +44,8 @@ class RecordingReplica(Replica):
 def open_mirror_check(source, table_name, view_sql, mirror_rows, path, directory):
     """Yield a function that returns the reported rows. The mirror's position precedes the block."""
 
-    def list_examples():
+    def list_examples(is_capture_stopped=False):
+        log.is_stopped = is_capture_stopped
         with open_scratch_database(directory) as scratch:
             check = MirrorCheck(scratch, source, define_needed_rows(scratch, plan, mirror, version))
             differences = check.find_differences(lambda: iter([rows]), None, log, 60)

@@ -1,5 +1,7 @@
 # `verify` accepted a wrong keyless count that concurrent writes could explain
 
+> Superseded in part by [`verify` failed on right keyless tables that the release verified](keyless-table-without-a-replay.md).
+
 Replaces [verify-of-keyless-counts.md](verify-of-keyless-counts.md)
 
 A read had no position in the log, so any difference within the logged inserts and deletes was dropped. A count that was wrong by exactly those writes did not even differ.

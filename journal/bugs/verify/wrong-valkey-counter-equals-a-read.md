@@ -1,5 +1,7 @@
 # `verify` accepted a wrong Valkey counter that equaled one read
 
+> Superseded in part by [`verify` accepted a Valkey row with a missing or an extra field](valkey-field-that-one-side-lacks.md).
+
 Replaces [verify-accepts-wrong-rows.md](verify-accepts-wrong-rows.md)
 
 Only keys that differed at the first read were replayed. A counter that was too high by exactly its increments until that read passed. An expected failure showed it.

@@ -158,8 +158,8 @@ class RowReplay(ABC):
         """Return whether the rows are now as of `checkpoint`. Poll it with capture's durable checkpoint."""
 
     @abstractmethod
-    def build_rows(self) -> pa.Table:
-        """Return the rows that exist at the reached checkpoint, and whose values follow from the log."""
+    def build_changes(self) -> Changes:
+        """Return an upsert or a delete for each key whose row at the checkpoint follows from the log."""
 
 
 class SnapshotReplay(ABC):
@@ -169,8 +169,8 @@ class SnapshotReplay(ABC):
     def create_checksums(self) -> TableChecksums: ...
 
     @abstractmethod
-    def read_later_changes(self, position: Position) -> Iterator[Changes]:
-        """Yield the changes up to `position` that the read lacks. `position` must include the read."""
+    def read_corrections(self, position: Position) -> Iterator[Changes]:
+        """Yield the changes that turn the read into the table at `position`, a checkpoint since the open."""
 
 
 @dataclass(frozen=True)

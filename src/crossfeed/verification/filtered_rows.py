@@ -6,13 +6,14 @@ Such a row keeps a wrong value if a partial update lets it pass the predicate, s
 from collections.abc import Sequence
 
 import duckdb
+import pyarrow as pa
 from msgspec.structs import replace
 
 from crossfeed.model.predicates import Comparison, Predicate
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, TableSchema
 from crossfeed.sources.base import Source
+from crossfeed.sources.checksums import TableChecksums, select_differing_rows
 from crossfeed.sources.comparison import RowComparison
-from crossfeed.sources.diff import collect_rows
 
 _KEYS_PER_READ = 5_000
 _MAX_KEY_COUNT = 100_000
@@ -46,6 +47,25 @@ def add_selected_rows(
     source: Source, table: TableSchema, predicates: Sequence[Predicate], comparison: RowComparison
 ) -> None:
     """Add to `comparison` at least the source's rows that pass one of `predicates`."""
-    for predicate in predicates:
+
+    def read_rows(predicate: Predicate) -> int:
+        """Return the number of rows."""
+
+        def add_rows(rows: pa.Table) -> None:
+            row_counts.append(rows.num_rows)
+            comparison.add_source_rows(rows)
+
+        row_counts: list[int] = []
+        thread_count = source.context.config.backfill_parallelism
         with source.open_table_reader(replace(table, predicate=predicate)) as reader:
-            collect_rows(reader, lambda: iter(()), comparison, source.context.config.backfill_parallelism)
+            assert isinstance(reader, TableChecksums)
+            select_differing_rows(
+                reader, lambda: iter(()), comparison.add_stored_rows, add_rows, thread_count
+            )
+        return sum(row_counts)
+
+    for index, predicate in enumerate(predicates, 1):
+        # A source ignores a predicate on a type that it cannot compare, and then sends the whole table.
+        if read_rows(predicate) > _MAX_KEY_COUNT and index < len(predicates):
+            read_rows(())
+            return

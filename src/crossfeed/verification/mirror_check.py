@@ -40,10 +40,9 @@ from crossfeed.verification.filtered_rows import add_selected_rows, build_key_pr
 from crossfeed.verification.keyless_check import collect_keyless_rows
 from crossfeed.verification.log_copy import LogCopy
 from crossfeed.verification.needed_rows import NeededRows
-from crossfeed.verification.replay_check import find_wrong_logged_rows
+from crossfeed.verification.replay_check import NET_LOG_CONFIRMATION_COUNT, find_wrong_logged_rows
 from crossfeed.verification.report import EXAMPLE_COUNT, Difference, format_value_sql
 
-_NET_LOG_CONFIRMATION_COUNT = 4
 _DESCRIPTIONS = {
     "missing": "in the source but not in the mirror",
     "extra": "in the mirror but not in the source",
@@ -95,7 +94,14 @@ class MirrorCheck:
         for is_first_read in (True, False):
             with closing(RowComparison(table)) as comparison:
                 has_rows = collect_keyless_rows(
-                    self._source, table, read_mirror_rows, comparison, cursor, log, stall_timeout
+                    self._source,
+                    table,
+                    read_mirror_rows,
+                    comparison,
+                    cursor,
+                    log,
+                    stall_timeout,
+                    is_first_read,
                 )
                 self._create_latest(comparison.read_differences() if has_rows else ())
             # A bucket with equal checksums leaves only the log's weights.
@@ -117,7 +123,7 @@ class MirrorCheck:
                 self._drop_written(log.read_changes(cursor, self._table.name))
             return self._count_suspects()
 
-        required_count = 1 if self._source.logs_every_write else _NET_LOG_CONFIRMATION_COUNT
+        required_count = 1 if self._source.logs_every_write else NET_LOG_CONFIRMATION_COUNT
         suspect_count, confirmation_count = drop_written_until_head(), 0
         while suspect_count and confirmation_count < required_count:
             self._read_suspects(read_mirror_rows, is_first_read=False)
@@ -130,11 +136,9 @@ class MirrorCheck:
         """Add to `suspects` the other rows whose values, with the log's changes, differ from the source's."""
 
         def replay_keys(keys: pa.Table, mirror_rows: pa.Table) -> Iterator[RowDifferences]:
-            if keys.num_rows:
-                rows, logged = find_wrong_logged_rows(
-                    self._source, self._table, keys, mirror_rows, cursor, log, stall_timeout
-                )
-                yield RowDifferences(missing=rows[:0], extra=rows[:0], changed=rows, changed_stored=logged)
+            return find_wrong_logged_rows(
+                self._source, self._table, keys, mirror_rows, cursor, log, stall_timeout
+            )
 
         if self._source.create_head_check(self._table, log.fetch_position())(cursor.position):
             return  # Nothing has been written since the mirror's position, so the read was exact.

@@ -8,6 +8,7 @@ import pytest
 import valkey
 
 from crossfeed.config.sources import ValkeyConfig
+from crossfeed.model.changes import Operation
 from crossfeed.sources.registry import create_source
 from crossfeed.testbed.servers import ValkeyServer
 from tests.sources.replica import Replica
@@ -125,7 +126,8 @@ def replay_rows(replica, table_name, write_keys):
     with replica.source.open_replay(table, keys) as replay:
         for _ in range(2):  # The first checkpoint can have the offset of the reads.
             wait_until(try_reach_next_checkpoint)
-        rows = replay.build_rows().to_pylist()
+        changes = replay.build_changes()
+    rows = changes.rows.filter(changes.operations == Operation.UPSERT).to_pylist()
     return {tuple(row[name] for name in table.primary_key): row for row in rows}
 
 

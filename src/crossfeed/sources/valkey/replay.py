@@ -10,8 +10,9 @@ from collections import deque
 from collections.abc import Sequence
 from contextlib import ExitStack, closing
 
-import pyarrow as pa
+import numpy as np
 
+from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.errors import TransientError
 from crossfeed.model.positions import Checkpoint
 from crossfeed.sources.base import RowReplay, ShardContext
@@ -121,11 +122,17 @@ class KeyReplay(RowReplay):
         results = [server.try_reach(checkpoint, token) for server in self._servers]
         return all(results)
 
-    def build_rows(self) -> pa.Table:
+    def build_changes(self) -> Changes:
         """Omits a key that capture has had to read again too, or that several nodes have."""
-        copies, values = [server.copy for server in self._servers], {}
-        for key in self._keys:
+        copies = [server.copy for server in self._servers]
+        known_keys = set(self._keys)
+        for copy in copies:
+            known_keys = known_keys.intersection(copy.list_written_keys()) - copy.unknown_keys
+        values: dict[bytes, bytes | None] = {}
+        for key in known_keys:
             found = [value for copy in copies if (value := copy.get_exact(key)) is not None]
-            if len(found) == 1 and not any(key in copy.unknown_keys for copy in copies):
-                values[key] = found[0]
-        return self._layout.build_rows(list(values), list(values.values()))
+            if len(found) <= 1:
+                values[key] = found[0] if found else None
+        operations = [Operation.DELETE if value is None else Operation.UPSERT for value in values.values()]
+        rows = self._layout.build_rows(list(values), list(values.values()))
+        return Changes(rows, np.array(operations, np.uint8))
