@@ -12,7 +12,7 @@ From the independent testers and the developers. Each is a suspicion from readin
 - **PostgreSQL.** The refusal of a database with another shard's slot was tested only with mocks. One unexplained disconnect during a first start.
 - **MongoDB.** On 8.2, a shard that is both added and removed during one outage.
 - **Valkey.** Redis 7.0 clusters, TLS, announced host names, and a late replica after a failover of Sentinel or a cluster.
-- **Warehouses.** A deposed ClickHouse capture may answer `wait_for` with an old poll. A join that is copied from other views may start at an unaligned poll.
+- **Warehouses.** A deposed ClickHouse capture may answer `wait_for` with an old poll. The grants and the empty parts that joins rely on, on a real ClickHouse server with replicated tables.
   A corrupt Delta file may block its whole source.
 - **Verify.** Its buffer while capture lags. A keyless table that is truncated during the comparison.
 - **Export and upgrades.** Spark with an outdated `_last_checkpoint`. A moved export directory. A transient read error may rewrite an export.

@@ -19,6 +19,20 @@ Polls that held the join, with a busy table of 1,000 rows and a quiet one of 300
 
 **Cost.** While a Log table changes during a poll, the interval includes its diff, so two other busy tables of that source need a longer pause. That table is scanned once more.
 
+## Thousands of inactive parts
+
+At 20 inserts a second, a table keeps over 10,000 inactive parts for 8 minutes. Listing those of two tables took 33 ms, against 6 to 8 ms for the active ones, and both markers did so.
+With both tables at that rate, 4 of 13 polls were held, and none of 25 in release 0.3.0. The first measurements had missed that, since their tables were new.
+
+Inactive parts are needed only to see an insert that is dropped again. `DROP`, `DETACH` and `MOVE` of a part or a partition, `TRUNCATE`, and `REPLACE` from an empty table all leave a part with no rows.
+So one marker has only the empty parts, and the active ones are read inside it. An ordinary insert or merge then matters only between the two cheap reads, and the cleanup of old parts does not matter. None of 36 polls was held.
+
+## Open: a limit on the rows of a query
+
+Four tables of 50,000 rows under `max_rows_to_read = 150000` hold their joins, with the server's message, because the alignment query scans all of them. Digests in separate queries, tied together
+by markers, would fit. But that widens the window below to a whole poll. Keeping each table's verified markers between polls would spare most scans, though not those of the first poll. Neither is built.
+`test_limit_that_allows_each_diff_holds_no_join` is a strict expected failure.
+
 ## The window for untraced writes cannot be closed
 
 I compared all 37 system tables that name a database or a table, before and after two `EXCHANGE TABLES`, and around an insert and a `DROP PARTITION` with `old_parts_lifetime = 0`. No row differed.
@@ -28,4 +42,4 @@ Any table of an `Atomic` database can be exchanged, so failing closed would hold
 
 A wrong guess: one `EXCHANGE` between the second marker and the analysis of a diff would make that read another table. The server resolves each name once per query.
 
-**Test.** `test_one_table_whose_writes_never_pause_holds_no_view`
+**Tests.** `tests/sources/clickhouse/test_alignment.py`

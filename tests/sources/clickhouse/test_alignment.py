@@ -23,9 +23,10 @@ RELOAD = ["TRUNCATE TABLE {name}", "INSERT INTO {name} SELECT * FROM constant"]
 
 
 @contextmanager
-def write_during_interval(database, monkeypatch, statements):
+def write_during_interval(database, monkeypatch, statements, skipped_kinds=()):
     """Run `statements` after the snapshots of each `AlignmentQuery`, which calls a URL for that.
 
+    They also follow the second markers of `skipped_kinds`.
     A statement that waits for the query's lock ends after the query, and before the next one.
     """
     build_branch, writers = AlignmentQuery._build_marker_branch, []
@@ -41,11 +42,11 @@ def write_during_interval(database, monkeypatch, statements):
             self.send_response_only(200)
             self.end_headers()
 
-    def build_branch_after_call(query, moment, system_table):
-        branch = build_branch(query, moment, system_table)
+    def build_branch_after_call(query, moment, kind):
+        branch = build_branch(query, moment, kind)
         if moment == "before" and writers and writers[-1].ident:
             writers[-1].join()
-        if moment == "before" or (writers and writers[-1].ident is None):
+        if moment == "before" or kind in skipped_kinds or (writers and writers[-1].ident is None):
             return branch
         writers.append(threading.Thread(target=database.execute, args=statements))
         call = f"SELECT (SELECT count(x) FROM url('http://127.0.0.1:{server.server_port}', TSV, 'x String'))"
@@ -118,6 +119,8 @@ def test_poll_has_states_that_coexisted_although_a_table_changes_back(database, 
         (MERGE_TREE, []),
         ("Log", []),
         (MERGE_TREE, [INSERT, "ALTER TABLE zones DROP PARTITION 1"]),
+        (MERGE_TREE, [INSERT, "ALTER TABLE zones DETACH PARTITION 1"]),
+        (MERGE_TREE, [INSERT, "ALTER TABLE zones MOVE PARTITION 1 TO TABLE archive"]),
         (MERGE_TREE, [INSERT, "DELETE FROM zones WHERE id = 1"]),
         (MERGE_TREE, [f"UPDATE zones SET rate = {rate} WHERE true" for rate in (1, 0)]),
         (MERGE_TREE, [f"ALTER TABLE zones UPDATE rate = {rate} WHERE true" for rate in (1, 0)]),
@@ -136,6 +139,7 @@ def test_change_back_between_snapshots_is_an_error_of_only_that_pair(
     """`rates` is a Memory table, so `zones` must be constant."""
     database.create_joined_tables("Memory", engine)
     database.create_rates(1, name="fuel")
+    database.execute("CREATE TABLE archive AS zones")
     with database.follow(["fuel", "rates", "zones"]) as replica:
         database.execute("INSERT INTO rates (id) VALUES (1)")
         with write_during_interval(database, monkeypatch, [sql.format(name="zones") for sql in statements]):
@@ -171,6 +175,15 @@ def test_one_table_whose_writes_never_pause_holds_no_view(database, monkeypatch,
     with database.follow(["constant", "rates", "zones"]) as replica:
         database.execute(statement)
         with write_during_interval(database, monkeypatch, [statement]):
+            assert not replica.session.read_log(1).table_errors
+
+
+def test_inserts_during_the_search_of_inactive_parts_hold_no_view(database, monkeypatch):
+    database.create_joined_tables(MERGE_TREE)
+    statements = [f"INSERT INTO {name} (id) SELECT max(id) + 1 FROM {name}" for name in ("rates", "zones")]
+    with database.follow(["rates", "zones"]) as replica:
+        database.execute(*statements)
+        with write_during_interval(database, monkeypatch, statements, ["active parts"]):
             assert not replica.session.read_log(1).table_errors
 
 

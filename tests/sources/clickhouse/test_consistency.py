@@ -77,3 +77,14 @@ def test_tables_that_change_in_every_pass_store_only_an_update(database, monkeyp
         assert len(replica.state) > state_count
         replica.reopen()
         database.assert_replicated(replica)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one query scans all tables of the source")
+def test_limit_that_allows_each_diff_holds_no_join(tmp_path):
+    with ClickHouseServer(tmp_path, {"max_rows_to_read": 150_000}) as server:
+        database, names = Database(server.url), ["fuel", "rates", "tolls", "zones"]
+        for name in names:
+            database.create_rates(50_000, name=name)
+        with database.create_replica(names) as replica:
+            error_keys = replica.session.read_log(1).table_errors.keys()
+        assert not error_keys

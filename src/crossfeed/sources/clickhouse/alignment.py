@@ -5,8 +5,9 @@ subqueries, and takes the snapshots of MergeTree and Memory tables. The query re
 after those snapshots, so only writes in that *interval* of milliseconds matter, however long the scans take.
 
 Equal rows prove nothing, since a table can change back. A table is *constant* throughout the interval if:
-- MergeTree: its markers are equal. Every write adds a part or a mutation with a new name, and a part that has
-  been replaced or dropped stays in `system.parts` for `old_parts_lifetime`.
+- MergeTree: its markers are equal. Every write adds a part or a mutation with a new name, and a dropped part
+  leaves an empty one in `system.parts` for `old_parts_lifetime`. Inactive parts can be numerous,
+  so the slow search for empty ones is outside the markers of the active parts, which bound the interval.
 - Log family: it has equal rows before and after. It is append-only while the query's lock blocks TRUNCATE.
 - Memory: never, because a mutation leaves no trace.
 
@@ -30,11 +31,12 @@ MARKER_GRANT_HINT = "Run: GRANT SELECT ON system.parts TO USER; GRANT SELECT ON 
 MEMORY_JOIN_PROBLEM = "two Memory tables cannot be joined, since their states may not have coexisted"
 MEMORY_JOIN_HINT = "Change one of them to a MergeTree engine, or declare the tables in separate sources."
 
-# For each system table: its column with the table's name, and the columns that make up the marker.
-_MARKER_COLUMNS = {
-    "tables": ("name", "uuid, create_table_query"),
-    "mutations": ("table", "mutation_id"),
-    "parts": ("table", "name, active, modification_time"),
+# Outermost first: the system table, its column with the table's name, the marker's columns, and a condition.
+_MARKERS = {
+    "tables": ("tables", "name", "uuid, create_table_query", "true"),
+    "mutations": ("mutations", "table", "mutation_id", "true"),
+    "empty parts": ("parts", "table", "name, modification_time", "rows = 0"),
+    "active parts": ("parts", "table", "name, modification_time", "active"),
 }
 _DIGEST = "digest"
 
@@ -67,9 +69,9 @@ class AlignmentQuery:
                 during += changes
                 after.append(digest)
         has_merge_tree = any(diff.catalog_table.is_merge_tree for diff in self._diffs.values())
-        sources = list(_MARKER_COLUMNS) if has_merge_tree else ["tables"]
-        before += [self._build_marker_branch("before", source) for source in sources]
-        during += [self._build_marker_branch("after", source) for source in reversed(sources)]
+        kinds = list(_MARKERS) if has_merge_tree else ["tables"]
+        before += [self._build_marker_branch("before", kind) for kind in kinds]
+        during += [self._build_marker_branch("after", kind) for kind in reversed(kinds)]
         return " UNION ALL ".join([*before, *during, *after])
 
     def select_diff_batches(self, result: pa.ipc.RecordBatchFileReader, name: str) -> Iterator[pa.Table]:
@@ -91,7 +93,7 @@ class AlignmentQuery:
                 continue
             table, has_same_rows = diff.catalog_table, values[_DIGEST, index] <= {digests[name]}
             has_same_markers = all(
-                values[f"before {key}", index] == values[f"after {key}", index] for key in _MARKER_COLUMNS
+                values[f"before {key}", index] == values[f"after {key}", index] for key in _MARKERS
             )
             if has_same_rows and has_same_markers and not table.is_memory:
                 constant_names.add(name)
@@ -116,9 +118,9 @@ class AlignmentQuery:
         value = f"[('{_DIGEST}', toUInt64({index}), assumeNotNull(tuple(*).1))]"
         return self._build_branch(0, source, value)
 
-    def _build_marker_branch(self, moment: str, system_table: str) -> str:
+    def _build_marker_branch(self, moment: str, kind: str) -> str:
         """`moment` is part of the subquery, because the server evaluates equal ones only once."""
-        name_column, marker_columns = _MARKER_COLUMNS[system_table]
+        system_table, name_column, marker_columns, condition = _MARKERS[kind]
         databases, names = zip(*map(format_name, self._diffs), strict=True)
         keys, key_columns = [databases, names], ["database", name_column]
         if system_table == "tables":
@@ -126,11 +128,12 @@ class AlignmentQuery:
             key_columns.append("engine")
         key_list = ", ".join(f"({', '.join(key)})" for key in zip(*keys, strict=True))
         markers = f"""
-            SELECT groupArray(('{moment} {system_table}', toUInt64(table_number - 1), marker)) FROM (
+            SELECT groupArray(('{moment} {kind}', toUInt64(table_number - 1), marker)) FROM (
                 SELECT indexOf([{key_list}], ({", ".join(key_columns)})) AS table_number,
                     sum(sipHash64({marker_columns})) AS marker
                 FROM system.{system_table}
                 WHERE database IN ({", ".join(set(databases))}) AND {name_column} IN ({", ".join(names)})
+                    AND {condition}
                 GROUP BY table_number HAVING table_number > 0
             )"""
         return self._build_branch(0, "SELECT 1", f"({markers})")
