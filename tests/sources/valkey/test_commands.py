@@ -143,7 +143,8 @@ def test_write_to_expired_field_ignores_its_old_value(server, client, command):
     with start_replica(server.url) as replica:
         run_commands(client, f"HPEXPIRE tier:1 1 FIELDS 1 points; DEBUG SLEEP 0.01; {command}")
         assert_converges(replica, client)
-        assert replica.rows["tiers"][(1,)]["points"] == 1
+        keeps_expired_ttl = server.program == "redis-server" and "KEEPTTL" in command
+        assert replica.rows["tiers"][(1,)]["points"] == (None if keeps_expired_ttl else 1)
 
 
 @uses_debug_command

@@ -342,7 +342,8 @@ def test_key_that_a_lagging_replica_hides_as_expired_is_not_lost(tmp_path, serve
         with start_replica(standby.url) as replica:
             proxy.restore()
             wait_until_replicated(client, standby_client)
-            assert_converges(replica, client)
+            # A Redis replica ignores a late HPERSIST, and so differs from its primary.
+            assert_converges(replica, standby_client if server.program == "redis-server" else client)
 
 
 def test_replica_without_its_primary_is_unavailable(tmp_path, server):
