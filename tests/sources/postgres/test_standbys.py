@@ -64,6 +64,10 @@ def read_for(replica, seconds):
     replica.read_until(lambda: time.monotonic() > deadline)
 
 
+def wait_for_standby(pair, lsn):
+    wait_until(lambda: pair.standby.fetch_value("SELECT pg_last_wal_receive_lsn() - '0/0' >= %s", [lsn]))
+
+
 @READERS
 def test_published_commit_survives_a_failover_to_a_late_standby(pair, settings):
     with pair.replicate(**settings) as replica:
@@ -173,6 +177,76 @@ def test_idle_time_does_not_count_toward_the_standby_timeout(pair):
         pair.primary.execute("INSERT INTO orders VALUES (101)")
         read_for(replica, 2)
         assert (101,) not in replica.rows["orders"]
+
+
+@pytest.mark.parametrize("row_count", [1, 11_000], ids=["small", "large"])
+def test_standby_timeout_spans_sessions(pair, monkeypatch, row_count):
+    def read_in_new_session():
+        replica.reopen()
+        with contextlib.suppress(AssertionError):
+            replica.read_until(lambda: (101,) in replica.rows["orders"], timeout=3)
+        return (101,) in replica.rows["orders"]
+
+    monkeypatch.setattr(commit_gate, "STANDBY_TIMEOUT_SECONDS", 4)
+    with pair.replicate() as replica:
+        pair.standby_server.kill()
+        pair.primary.execute(
+            f"INSERT INTO orders SELECT 100 + n, n, repeat('x', 7000) FROM generate_series(1, {row_count}) n"
+        )
+        wait_until(read_in_new_session, timeout=30)
+
+
+def test_slow_standby_is_skipped_although_no_single_part_waits_long(pair, monkeypatch):
+    monkeypatch.setattr(commit_gate, "_MIN_STANDBY_WAIT_SECONDS", math.inf)
+    with pair.replicate() as replica:
+        monkeypatch.setattr(commit_gate, "STANDBY_TIMEOUT_SECONDS", 0.5)
+        pair.replication_proxy.cut("blackhole")
+        pair.primary.execute("INSERT INTO orders VALUES (101)")
+        pair.primary.assert_replicated(replica)
+
+
+@READERS
+def test_commits_that_a_late_standby_has_are_published_without_the_later_ones(pair, monkeypatch, settings):
+    """Otherwise the first commit of a part waits for twice the standby's delay."""
+    monkeypatch.setattr(commit_gate, "STANDBY_TIMEOUT_SECONDS", math.inf)
+    with pair.replicate(**settings) as replica:
+        pair.primary.execute("INSERT INTO orders VALUES (101)")
+        wait_for_standby(pair, replica.session.fetch_head()[1])
+        pair.replication_proxy.cut("blackhole")
+        pair.primary.execute("INSERT INTO orders VALUES (102)")
+        replica.read_until(lambda: (101,) in replica.rows["orders"])
+        read_for(replica, 1)
+        assert (102,) not in replica.rows["orders"]
+        pair.replication_proxy.restore()
+        pair.primary.assert_replicated(replica)
+
+
+def test_late_standby_is_skipped_if_partition_events_postpone_every_checkpoint(pair, monkeypatch):
+    def truncate_partition(connection):
+        connection.execute("TRUNCATE low")
+        time.sleep(1)
+
+    pair.primary.execute("""
+        CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY RANGE (id); ALTER TABLE parts OWNER TO capture;
+        CREATE TABLE low PARTITION OF parts FOR VALUES FROM (0) TO (10)""")
+    with pair.primary.replicate("orders", "parts", source=create_postgres_source(pair.url)) as replica:
+        monkeypatch.setattr(commit_gate, "STANDBY_TIMEOUT_SECONDS", 7)
+        pair.replication_proxy.set_delay(2.5)
+        with pair.primary.run_writer(truncate_partition):
+            pair.primary.execute("TRUNCATE low; INSERT INTO orders VALUES (101)")
+            replica.read_until(lambda: replica.session.fetch_head() and (101,) in replica.rows["orders"])
+
+
+def test_cascading_standby_is_not_recognized_by_a_slot_of_the_primary(pair, tmp_path):
+    """Both standbys stream through a slot named `standby`, each on its own upstream server."""
+    with create_standby(pair.standby, tmp_path / "cascading") as server, Proxy(server.port) as proxy:
+        pair.url = pair.url.removesuffix("/postgres") + f",localhost:{proxy.port}/postgres"
+        with pair.replicate() as replica, Database(server.url) as cascading:
+            assert not replica.session.describe_unknown_lag()
+            proxy.cut("reset")
+            cascading.execute("SELECT pg_promote()")
+            read_for(replica, 2)
+            wait_until(lambda: f"localhost:{proxy.port}" in replica.session.describe_unknown_lag())
 
 
 def test_check_warns_of_standbys_outside_synchronized_standby_slots(pair, tmp_path):
