@@ -1,3 +1,4 @@
+import contextlib
 import random
 from concurrent.futures import ThreadPoolExecutor
 
@@ -139,6 +140,26 @@ def test_change_that_is_invisible_to_the_recovery_snapshot_is_applied_to_its_row
         documents.execute("DELETE FROM documents WHERE id = -1")
         replica.read_until(lambda: replica.session.try_end_backfill(table))
         documents.assert_replicated(replica)
+
+
+def test_backfill_in_a_new_session_does_not_start_past_an_invisible_commit(orders):
+    table = orders.describe("orders")
+    with Replica(orders.source, [table]) as replica, contextlib.ExitStack() as stack:
+        replica.catch_up()
+        stack.enter_context(orders.hold_commit_invisible("DELETE FROM orders WHERE id > 1"))
+        for _ in range(2):
+            for _ in range(10):
+                replica.read_batch()
+            replica.reopen()
+        read_chunk = replica.session.read_chunk
+
+        def read_chunk_and_release_commit(*arguments):
+            with stack:
+                return read_chunk(*arguments)
+
+        replica.session.read_chunk = read_chunk_and_release_commit
+        replica.backfill()
+        assert list(replica.rows["orders"]) == [(1,)]
 
 
 def test_session_waits_for_an_invisible_commit_before_an_earlier_releases_checkpoint(orders):

@@ -96,7 +96,7 @@ def test_lookups_at_any_retained_position_are_exact_under_concurrent_writers(dat
 
 
 @pytest.mark.parametrize("is_logged_before_history", [True, False])
-def test_commit_that_is_logged_but_invisible_is_included(orders, is_logged_before_history):
+def test_commit_that_is_logged_but_invisible_is_included(orders, monkeypatch, is_logged_before_history):
     with retain_history(orders, "orders") as replica:
         table, keys = replica.tables["orders"], {"amount": [-1, 1]}
         if is_logged_before_history:
@@ -106,8 +106,13 @@ def test_commit_that_is_logged_but_invisible_is_included(orders, is_logged_befor
             for _ in range(25):  # The snapshots of this time show only the second commit.
                 replica.read_batch()
                 replica.oldest_offset = replica.checkpoint.position.log_offset
-            if not is_logged_before_history:
+            if is_logged_before_history:
+                assert not replica.has_history()
+            else:
                 assert replica.assert_lookup(table, keys) == 1
+            snapshot_pool = replica.session._snapshot_pool
+            wait_until(snapshot_pool.history.list_needed_snapshots)
+            monkeypatch.setattr(snapshot_pool, "_update_holders", lambda: None)  # No snapshot shows both.
         replica.catch_up()
         replica.read_until(replica.has_history)
         assert replica.assert_lookup(table, keys) == 2
