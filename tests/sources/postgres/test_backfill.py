@@ -1,4 +1,3 @@
-import contextlib
 import random
 from concurrent.futures import ThreadPoolExecutor
 
@@ -142,23 +141,19 @@ def test_change_that_is_invisible_to_the_recovery_snapshot_is_applied_to_its_row
         documents.assert_replicated(replica)
 
 
-def test_backfill_in_a_new_session_does_not_start_past_an_invisible_commit(orders):
-    table = orders.describe("orders")
-    with Replica(orders.source, [table]) as replica, contextlib.ExitStack() as stack:
+def test_new_session_does_not_pass_a_chunk_that_lacks_an_invisible_commit(orders):
+    with orders.replicate("orders") as replica:
+        table = replica.tables["orders"]
+        with orders.hold_commit_invisible("DELETE FROM orders WHERE id > 1"):
+            for _ in range(2):
+                for _ in range(10):
+                    replica.read_batch()
+                replica.reopen()
+            [descriptor] = replica.session.plan_backfill(table, replica.checkpoint)
+            chunk = replica.session.read_chunk(table, descriptor)
+            assert chunk.rows.num_rows == len(replica.rows["orders"]) == 100
+            assert replica.checkpoint.position.log_offset < chunk.high_offset
         replica.catch_up()
-        stack.enter_context(orders.hold_commit_invisible("DELETE FROM orders WHERE id > 1"))
-        for _ in range(2):
-            for _ in range(10):
-                replica.read_batch()
-            replica.reopen()
-        read_chunk = replica.session.read_chunk
-
-        def read_chunk_and_release_commit(*arguments):
-            with stack:
-                return read_chunk(*arguments)
-
-        replica.session.read_chunk = read_chunk_and_release_commit
-        replica.backfill()
         assert list(replica.rows["orders"]) == [(1,)]
 
 

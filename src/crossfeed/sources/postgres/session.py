@@ -136,7 +136,8 @@ class PostgresSession(SourceSession):
         self._lookups = Lookups(
             self._pool, self._snapshot_pool, self._monitor.schema, self._generation, request.chunk_row_count
         )
-        self._gate = CommitGate(self._pool, self._primary_monitor)
+        published_lsn = request.checkpoint.position.offset if request.checkpoint else 0
+        self._gate = CommitGate(self._pool, self._primary_monitor, published_lsn)
 
     def read_log(self, duration: float) -> LogBatch:
         self._primary_monitor.check_primary()
@@ -349,14 +350,15 @@ class PostgresSession(SourceSession):
             self._monitor.decoder_restart_lsns -= passed_lsns
 
     def _take_part(self, duration: float) -> LogPart | None:
-        """Return the next part, split before an invisible commit or at a childless LSN."""
+        """Return the next part, split at a childless LSN or where the gate has blocked it."""
         if (part := self._delayed_parts.pop() if self._delayed_parts else self._read_part(duration)) is None:
             return None
-        passed_lsn = max(self._lsn, get_commit_lsn(self._last_begin))
-        for lsn in (self._gate.blocked_lsn, *reversed(self._monitor.childless_lsns)):
+        passed_lsn, blocked_lsn = max(self._lsn, get_commit_lsn(self._last_begin)), self._gate.blocked_lsn
+        childless_lsns = [lsn for lsn in self._monitor.childless_lsns if not passed_lsn < blocked_lsn < lsn]
+        for lsn in (*reversed(childless_lsns), blocked_lsn):
             if lsn == part.lsn or not self._monitor.allows_split():
                 break
-            if lsn > passed_lsn and (parts := part.split_at(lsn)):
+            if lsn > passed_lsn and lsn >= self._marker.end_lsn and (parts := part.split_at(lsn)):
                 self._delayed_parts.append(parts[1])
                 return parts[0]
         return part
@@ -469,6 +471,7 @@ class PostgresSession(SourceSession):
         if self._monitor.has_unlogged_changes:
             self._snapshot_pool.history = None  # No earlier snapshot can be compensated from the log.
         self._partition_log.update_empty_partitions(self._lsn)
+        self._gate.pass_checkpoint(self._lsn)
         gaps = self._monitor.pass_checkpoint(self._lsn)
         for name, table_log in self._table_logs.items():
             table_log.new_columns = ()

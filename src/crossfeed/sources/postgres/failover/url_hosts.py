@@ -110,8 +110,10 @@ class UrlHost:
     def fetch_sender_lsn(self, standbys: Sequence["UrlHost"]) -> int | None:
         """Ask the primary. Return None unless it shows a WAL sender for this one of the URL's `standbys`."""
         host_count = sum(bool(host.ip_addresses & self.ip_addresses) for host in standbys)
+        # A cascading standby's slot is on another server, and may have the name of one on the primary.
+        slot_name = self.slot_name if sum(host.slot_name == self.slot_name for host in standbys) == 1 else ""
         with self._pool.acquire_reserved() as connection:
-            [(lsn,)] = connection.query(_SENDER_QUERY, [self.slot_name, list(self.ip_addresses), host_count])
+            [(lsn,)] = connection.query(_SENDER_QUERY, [slot_name, list(self.ip_addresses), host_count])
         return None if lsn is None else int(lsn)
 
     def close(self) -> None:
