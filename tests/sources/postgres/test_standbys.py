@@ -13,6 +13,7 @@ from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 from tests.cli.support import run_command, write_config
 from tests.rebuild.support import Shop
 from tests.sources.postgres.database import Database, create_postgres_source, create_standby
+from tests.sources.postgres.history import retain_history
 from tests.waiting import wait_until
 
 READERS = pytest.mark.parametrize("settings", [{}, {"egress_cost_per_gb": 0.09}], ids=["stream", "poll"])
@@ -221,20 +222,31 @@ def test_commits_that_a_late_standby_has_are_published_without_the_later_ones(pa
         pair.primary.assert_replicated(replica)
 
 
-def test_late_standby_is_skipped_if_partition_events_postpone_every_checkpoint(pair, monkeypatch):
+@pytest.mark.parametrize("interval", [1, 4], ids=["checkpoints", "lookups"])
+def test_late_standby_is_skipped_if_partition_events_postpone_every_version(pair, monkeypatch, interval):
+    """After each event, a checkpoint takes one delay of the standby, and a snapshot for lookups another."""
+
     def truncate_partition(connection):
-        connection.execute("TRUNCATE low")
-        time.sleep(1)
+        connection.execute("TRUNCATE low; INSERT INTO low VALUES (1)")
+        for _ in range(10 * interval):
+            connection.execute("UPDATE orders SET amount = amount + 1 WHERE id = 1")
+            time.sleep(0.1)
+
+    def can_look_up_row():
+        replica.session.fetch_head()  # Capture does this periodically.
+        return replica.has_history() and (101,) in replica.rows["orders"]
 
     pair.primary.execute("""
         CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY RANGE (id); ALTER TABLE parts OWNER TO capture;
-        CREATE TABLE low PARTITION OF parts FOR VALUES FROM (0) TO (10)""")
-    with pair.primary.replicate("orders", "parts", source=create_postgres_source(pair.url)) as replica:
+        CREATE TABLE high PARTITION OF parts FOR VALUES FROM (10) TO (20);
+        CREATE TABLE low PARTITION OF parts FOR VALUES FROM (0) TO (10);
+        INSERT INTO parts VALUES (1), (11)""")
+    with retain_history(pair.primary, "orders", "parts", source=create_postgres_source(pair.url)) as replica:
         monkeypatch.setattr(commit_gate, "STANDBY_TIMEOUT_SECONDS", 7)
         pair.replication_proxy.set_delay(2.5)
         with pair.primary.run_writer(truncate_partition):
             pair.primary.execute("TRUNCATE low; INSERT INTO orders VALUES (101)")
-            replica.read_until(lambda: replica.session.fetch_head() and (101,) in replica.rows["orders"])
+            replica.read_until(can_look_up_row)
 
 
 def test_cascading_standby_is_not_recognized_by_a_slot_of_the_primary(pair, tmp_path):

@@ -115,6 +115,7 @@ class PostgresSession(SourceSession):
         self._deferred = DeferredTables(request.tables)
         self._delayed_parts: list[LogPart] = []  # The last one is next.
         self._current_xid = 0
+        self._needs_history = False
         self._last_begin = b""
         self._marker, self._marker_deadline = Marker(), 0.0
         self._marked_lsns: tuple[int, int] | None = (self._lsn, 0)
@@ -213,6 +214,9 @@ class PostgresSession(SourceSession):
     def retain_history(self, oldest_offset: LogOffset | None) -> LogOffset | None:
         oldest_lsn = oldest_offset and max(oldest_offset, (self._generation, 0))[1]
         start_lsn = self._snapshot_pool.retain_history(oldest_lsn, self._lsn)
+        self._needs_history = oldest_offset is not None
+        if self._checkpoint and start_lsn is not None and start_lsn <= self._lsn:
+            self._gate.pass_checkpoint(self._lsn)
         return None if start_lsn is None else (self._generation, start_lsn)
 
     def look_up_rows(self, table: TableSchema, keys: pa.Table, position: Position) -> pa.Table:
@@ -471,7 +475,8 @@ class PostgresSession(SourceSession):
         if self._monitor.has_unlogged_changes:
             self._snapshot_pool.history = None  # No earlier snapshot can be compensated from the log.
         self._partition_log.update_empty_partitions(self._lsn)
-        self._gate.pass_checkpoint(self._lsn)
+        if not self._needs_history:  # Otherwise views also wait until the log has reached a snapshot.
+            self._gate.pass_checkpoint(self._lsn)
         gaps = self._monitor.pass_checkpoint(self._lsn)
         for name, table_log in self._table_logs.items():
             table_log.new_columns = ()

@@ -41,7 +41,7 @@ class CommitGate:
         self._heads.append((time.monotonic(), lsn))
 
     def pass_checkpoint(self, lsn: int) -> None:
-        """Record that the log up to `lsn` is published."""
+        """Record that views can advance to `lsn`."""
         self._checkpoint_lsn, self._first_begin = lsn, None
 
     def wait_for_part(self, part: LogPart, snapshot: Snapshot, duration: float) -> bool:
