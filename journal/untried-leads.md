@@ -10,6 +10,7 @@ From the independent testers and the developers. Each is a suspicion from readin
 - **Disks.** Damage on S3, lost local state with S3, workers' damaged spill files, a metadata file that is moved without its log, a kill during its checkpoint,
   a transient EIO that may cause a rebuild, and an `endpoint` with an uppercase scheme.
 - **PostgreSQL.** The refusal of a database with another shard's slot was tested only with mocks. One unexplained disconnect during a first start.
+  A standby that is stuck on an abandoned timeline may count as having flushed the new one, until the primary passes its LSN.
 - **MongoDB.** On 8.2, a shard that is both added and removed during one outage.
 - **Valkey.** Redis 7.0 clusters, TLS, announced host names, and a late replica after a failover of Sentinel or a cluster.
 - **Warehouses.** A deposed ClickHouse capture may answer `wait_for` with an old poll. The grants and the empty parts that joins rely on, on a real ClickHouse server with replicated tables.

@@ -189,7 +189,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [Dropping an unused column that the file declares stopped its table](postgres/dropped-declared-column.md)
 - [STOP-2: an empty `tsquery` stopped its shard](postgres/empty-tsquery.md)
 - [STOP-31: a key with a domain over an enum never loaded](postgres/enum-domain-key.md)
-- [A failover to a late standby removed served rows](postgres/failover-to-a-late-standby.md)
+- [A failover to a late standby removed served rows](postgres/failover-to-a-late-standby.md) *(superseded in part)*
 - [ROW-41: a PostgreSQL failover loses published commits](postgres/failover.md) *(superseded)*
 - [A fenced capture could narrow the publication's row filter](postgres/fenced-filter.md)
 - [A filter change during `VACUUM` repairs the table's existing views](postgres/filter-change-during-vacuum.md)
@@ -241,6 +241,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [STOP-25: resumption needed two WAL senders](postgres/second-wal-sender.md)
 - [PostgreSQL: wrong results found by a second reading](postgres/silent-errors.md)
 - [A silent PostgreSQL was noticed late while its log was polled](postgres/silent-while-polling.md)
+- [The timeout for a late standby did not bound the delay](postgres/standby-timeout-did-not-bound-the-delay.md)
 - [A subpartition that was loaded while its table was published counted as empty](postgres/subpartition-while-published.md)
 - [SEC-1: capture became the synchronous standby](postgres/synchronous-standby.md)
 - [ROW-34: a partition that joined and left between two catalog readings](postgres/transient-partition.md)

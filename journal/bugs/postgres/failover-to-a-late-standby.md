@@ -1,5 +1,7 @@
 # A failover to a late standby removed served rows
 
+> Superseded in part by [The timeout for a late standby did not bound the delay](standby-timeout-did-not-bound-the-delay.md).
+
 Replaces [failover.md](failover.md)
 
 The earlier entry showed that exactness, freshness and durability cannot all hold when a standby is late for over 60 s, and built nothing.
