@@ -32,6 +32,9 @@ the restore, the copy is unreadable, and every node that saw later commits is de
 **Wrong first version:** with the record independent of the object store, a coordinator with an unmounted volume took its lease again each second, incremented the record each time, and would have
 passed the copy. A new coordinator now increments only if a commit follows the record. So a restart of an idle pipeline also leaves its backup current.
 
+**Wrong second version:** the first copy waited for a full check, which needs etcd and read a missing copy twice, at 0.76 s each. After an outage of etcd in a pipeline's first
+seconds no copy existed yet, and the restore test failed 2 of 5 runs. The writer now compares the copy with its own record.
+
 ## Why one window stays
 
 Compare two histories. In one, every node is killed just before a commit. In the other, the commit is made and served, every node is killed or cannot write to the object store, and

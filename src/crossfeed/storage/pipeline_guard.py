@@ -58,9 +58,11 @@ class PipelineGuard:
             raise OutdatedMetadataError
         self._checked_at = started_at
 
-    def read_copy(self) -> None:
-        """Make the next check compare the record with its current copy."""
-        self._known_record = max(read_history_copy(self._storage.objects), self._known_record)
+    def read_copy(self) -> HistoryRecord:
+        """Return the current copy, with which the next check compares the record."""
+        copy = read_history_copy(self._storage.objects)
+        self._known_record = max(copy, self._known_record)
+        return copy
 
     def check_versions(self, served: Iterable[ViewRecord], stored: Iterable[ViewRecord]) -> None:
         """End the era if a build's `stored` version is below one that was `served` before it was read.

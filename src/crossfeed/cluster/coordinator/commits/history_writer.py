@@ -124,8 +124,9 @@ class HistoryWriter:
     def _check_object_store(self) -> None:
         """A copy that is ahead of the record must not be overwritten before the other nodes are told."""
         check_marker(self._storage)
-        self._guard.read_copy()
-        self._guard.check_pipeline()
+        if self._guard.read_copy() > self._record:
+            self._guard.check_pipeline()
+            raise TransientError("a successor has written a later copy")
 
     def _flush_history(self) -> None:
         """Stop committing, then count and copy the last commits."""
