@@ -2,12 +2,14 @@
 
 import asyncio
 import signal
+import tomllib
 from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
 import psycopg
 import pytest
+import tomli_w
 
 from crossfeed.cluster.configuration.reload import ConfigWatcher
 from crossfeed.cluster.configuration.settings_check import fetch_differences, relay_settings_requests
@@ -186,3 +188,13 @@ def test_concurrent_commands_get_answers_although_a_node_is_slow(tmp_path, monke
     watcher = ConfigWatcher(write_config(tmp_path, {"east": "postgresql://unused"}, VIEWS))
     metadata = open_storage(watcher.config).metadata
     asyncio.run(compare_concurrently())
+
+
+def test_address_that_belongs_to_one_machine_is_not_compared_with_the_applied_file(cluster):
+    cluster.start_all_roles(VIEWS)
+    cluster.wait_for_rows("ids", [(1,), (2,)])
+    document = tomllib.loads(cluster.format_config(VIEWS))
+    document.setdefault("monitoring", {})["listen"] = "127.0.0.1:1"
+    (operator_path := cluster.directory / "operator.toml").write_text(tomli_w.dumps(document))
+    result = run_command("apply", operator_path)
+    assert result.returncode == 0, result.stdout

@@ -23,3 +23,6 @@ is loaded, since it would otherwise have stopped the gateway during a reload.
 
 The cost is one more round trip in `apply`, through a key that the coordinator polls four times a second, and 3 s of retries before it
 reports a difference. Each gateway reads one key a second.
+
+**Later.** Two of the older reproductions give each node a `monitoring.listen` of its own, and apply a file that has none. `apply` then failed although nothing was meant to change.
+That key belongs to a machine, like a path, so it is now compared only with a node's own file.

@@ -18,12 +18,15 @@ def needs_restart(key: str) -> bool:
     return not key.startswith((USERS_PREFIX, "sources.", "views."))
 
 
-def list_settings(config: Config, includes_paths: bool = True) -> dict[str, Any]:
-    """Return the values by dotted key, as builtin types. They include the secrets."""
+def list_settings(config: Config, includes_local: bool = True) -> dict[str, Any]:
+    """Return the values by dotted key, as builtin types. They include the secrets.
+
+    Paths and the monitor's address are *local*: they differ between the files of different machines.
+    """
     return {
         key: _convert_to_builtins(value)
         for key, value in _iterate_settings(config)
-        if includes_paths or not isinstance(value, Path)
+        if includes_local or not (isinstance(value, Path) or key == "monitoring.listen")
     }
 
 
