@@ -1,4 +1,4 @@
-"""Faults of queries that the README lists as known issues."""
+"""Faults of queries that docs/known-issues.md lists."""
 
 import psycopg
 import pytest

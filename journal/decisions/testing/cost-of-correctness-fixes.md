@@ -56,3 +56,20 @@ The same method and seed. Every run passed its checks.
 | Most queries of PostgreSQL in a second | 86, 95, 88 | 116, 114, 108 |
 
 Capture's CPU time (5%), the analysts' p99 (0.1 s) and the queries of PostgreSQL are above the old range in every run.
+
+## Commit 762221f
+
+The fixes that make a view wait for standbys and replicas, share the query budget, and record the metadata's history, against 6cd452d. The same method, with `--seed 73`. Every run passed its checks.
+The host was busy: the first row has the seconds for which each run's CPUs waited for it.
+
+| | 6cd452d | 762221f |
+|---|---|---|
+| Wait for the host (s) | 90, 0.2, 0.2 | 17, 1.8, 297 |
+| Lag of orders, p50 (s) | 0.45, 0.35, 0.36 | 0.39, 0.38, 1.03 |
+| Lag of orders, p99 (s) | 3.45, 0.85, 0.76 | 1.25, 1.10, 8.72 |
+| Changes per CPU-second, without serving | 34,985, 46,375, 45,431 | 38,364, 39,686, 30,561 |
+| The coordinator's CPU-seconds under load | 3.9, 2.9, 3.1 | 4.1, 3.9, 5.4 |
+| The workers' CPU-seconds under load | 25.2, 18.9, 19.2 | 22.3, 21.8, 28.3 |
+| Bytes from PostgreSQL per change | 252.8, 253.3, 253.3 | 253.2, 253.2, 252.5 |
+
+No run of the new commit was undisturbed, so these runs cannot separate its cost from the host's.
