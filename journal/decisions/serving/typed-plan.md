@@ -118,7 +118,7 @@ block over plain scans.
 
 | Work | Where it fits |
 |---|---|
-| A reader process for each core | Every cache here is private and free of versions, so none needs invalidation or sharing |
+| A reader process for each core | Every cache here is private. Only a lookup's program depends on a version, and it ends with that version |
 | Rollups, maintained results | They replace `LocalQuery._run_scan` for a `ScanRequest` whose keys and aggregates they contain. Requests have no aliases, so equal scans are equal values. Sums and counts are separate aggregates, which signed deltas can update. A `CHECK` becomes a count of failing rows |
 | Calendars, computed keys, doubles, text search | A new `Operator`, stated by its template and implemented in `scan/operators.py` |
 | Join filters, posting lists | `JoinRequest`, and the `=` and `IN` nodes whose constants have `texts` |
@@ -134,7 +134,7 @@ block over plain scans.
 | Rewrite every template to build nodes | The cleanest result, but 2,000 lines at once. References give the same trees, and a template can be converted when the kernel needs its inside |
 | Let PostgreSQL analyze the text with `$n` for each literal | A parameter has other types than a literal, and `GROUP BY 1` or `numeric(9,2)` change their meaning |
 | Slots anywhere in the query | `SELECT x + 1 ... GROUP BY x + 1` is valid only while both literals are equal |
-| Cache the kernel's program | It has a version's bounds, dictionaries and addresses |
+| Cache the kernel's program with the plan | It has a version's bounds, dictionaries and addresses. A lookup's program stays with the version instead |
 | PostgreSQL's own plan | It has no rows to estimate from, and its join order would bind DuckDB |
 | Push down only filters in DuckDB's dialect | Its aggregates would be several times slower, and would gather rows from query nodes |
 | Tagged structs on the wire | `InputColumn` is stored in plans without a tag, and a tree repeats shared values |
@@ -152,12 +152,51 @@ Main works after each.
 7. Joins, subqueries and query nodes. Delete the literal splitter, the patterns for checks, the parse of guards and
    `projection.py`.
 8. Trim the session's and the scan's fixed cost.
-9. Estimate top groups on `Finish`, and delete that parse.
-10. Give DuckDB's dialect the rules. Delete `planner.py`, `grouping.py`, `sources.py`, `equalities.py` and `having.py`.
+9. Keep the program of a lookup by key with its version.
+10. Estimate top groups on `Finish`, and delete that parse.
+11. Give DuckDB's dialect the rules. Delete `planner.py`, `grouping.py`, `sources.py`, `equalities.py` and `having.py`.
 
 Each shortcut has a switch in `serving/shortcuts.py`. Random queries and repeated shapes are compared with each switch
 on and off, and with PostgreSQL.
 
 ## State
 
-This is the design. The steps are being built on the branch `typed-plan`.
+Steps 1 to 9 are on the branch `typed-plan`, not on main. No query in PostgreSQL's dialect goes through the text planner
+there. **All three targets are still missed.** The source grew by 3,100 lines, since step 11 has most of the deletions.
+
+This is the CPU time in milliseconds after each step, for the queries of the first table. Each figure is the median of
+three runs of 200 queries. The machine was busier than for that table, and differences below a fifth are noise.
+
+| After step | `SELECT 1` | Lookup | With a parameter | Tile, new version | Tile, new literal | With HAVING | Dashboard | New shape |
+|---|---|---|---|---|---|---|---|---|
+| None | 0.85 | 5.3 | 5.2 | 3.3 | 5.3 | 9.6 | 22 | 9.5 |
+| 1, split | 0.70 | 4.6 | 5.1 | 3.0 | 5.1 | 9.4 | 21 | 10.1 |
+| 2, nodes | 0.71 | 6.0 | **3.7** | 2.9 | 6.2 | 10.0 | 22 | 8.2 |
+| 3, shapes | 0.82 | **3.4** | 3.7 | 3.0 | **3.4** | **7.0** | **17** | 8.6 |
+| 4, `Finish` | 0.78 | 3.4 | 3.6 | 2.6 | 3.7 | **3.2** | 17 | **6.6** |
+| 5, cells | 0.90 | **1.7** | **1.8** | 2.9 | 3.7 | 3.1 | 17 | 7.3 |
+| 6, constants | **0.29** | 1.7 | 2.0 | 3.0 | 4.0 | 3.0 | 17 | 6.5 |
+| 7, joins and query nodes | 0.30 | 1.8 | 2.1 | 2.5 | 3.1 | 3.1 | 17 | 8.0 |
+| 8, trimming | 0.21 | 1.6 | 2.0 | 2.8 | 3.6 | 3.0 | 16 | 7.0 |
+| 9, key programs | 0.29 | **0.94** | **1.1** | 2.6 | 3.6 | 3.0 | 17 | 6.9 |
+| Target | 0.2 | 0.5 | 0.5 | 2 | | | | |
+
+Step 2 makes a new literal slower until step 3, so they belong together. On 300,000 rows, the mean of the benchmark's
+query mixes fell from 17-19 to 12-13 ms, and with three shards from 50-71 to 38-47 ms. Because calendar functions are now
+nodes, the kernel also groups by them in zones such as `America/Sao_Paulo`: 12 instead of 370 ms for 2 million rows.
+
+On new seeds, 3,000 random queries had no refusal and no other answer than PostgreSQL's. Of 3,600 queries with repeated
+shapes, none had other rows, and three missed an error that PostgreSQL raises while it folds constants. The text planner
+misses two of them too. **The third is new:** rule 2 joins a subquery's conditions with the outer ones, so after a
+constant `false` in the subquery, an outer constant that overflows is not evaluated.
+
+What remains:
+
+- **Step 11.** DuckDB's dialect still has its own rules on the JSON tree, with the pattern for calendar functions. It
+  shares the plan's types, the split of aggregates, the runner and the wire form.
+- **Step 10.** `top_groups.py` still parses the residual SQL, once for each plan.
+- A query node prints the templates of a plan to check them against its allow-lists.
+- A repeated tile's time is the setup of its scan, spread over many small calls. A plan cache cannot save it, which I
+  had expected. It needs maintained results, or a program that survives a new version.
+- A lookup misses steps 5 or 9 with ORDER BY, a text key, UUID or JSON columns, a binary `numeric`, or a `timestamptz`
+  as text outside UTC. Through query nodes it still costs 10 to 14 ms.
