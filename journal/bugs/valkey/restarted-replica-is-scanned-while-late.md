@@ -25,3 +25,11 @@ After a primary's crash, without `INFO` on it, the views are `stale` for 25 s mo
 A replica that needs over 25 s of steady progress is still scanned. With the default backlog of 10 MB that takes a link below 400 kB/s. Its replies then equal those of
 a current replica whose crashed primary is written at that rate, so no rule can wait for one and not for the other. The view equals the URL's server, in a new generation, and is `lagging`.
 Expected failure: `test_slow_replica_is_not_scanned_after_its_restart_without_permission_for_info`. Its first form passed by accident: the writes were one script, which a replica applies at once.
+
+## In a cluster, the 25 s never ended
+
+The progress belonged to the source object. A capture with etcd hands over after 10 s of transient errors, and then creates a new one. So after a primary's crash the view kept its
+old rows until the new log was as long as the old one: still after 90 s and 8 handovers on a real cluster with stock settings. The test had kept one source, and shortened the 25 s to 1 s.
+
+The offsets now belong to the process, by URL and replication ID, and that cluster served the new rows after 39 s. A longer handover timeout would delay every takeover from a cut-off capture.
+Test: the `has_handovers` case of `test_replica_of_an_emptied_primary_is_scanned_without_permission_for_info`.

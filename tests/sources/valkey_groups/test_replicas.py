@@ -414,7 +414,17 @@ def test_slow_replica_is_not_scanned_after_its_restart_without_permission_for_in
         assert_is_not_scanned(replica)
 
 
-def test_replica_of_an_emptied_primary_is_scanned_without_permission_for_info(servers, tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_handovers", [False, True])
+def test_replica_of_an_emptied_primary_is_scanned_without_permission_for_info(
+    servers, tmp_path, monkeypatch, has_handovers
+):
+    """In a cluster, a failing capture gets a new source more often than `_CATCH_UP_SECONDS`."""
+
+    def try_next_session():
+        if has_handovers:
+            replica.source = build_source(standby.url)
+        return try_reopen(replica)
+
     monkeypatch.setattr("crossfeed.sources.valkey.replication_info._CATCH_UP_SECONDS", 1, raising=False)
     primary, standby, _ = servers
     run_commands(connect(primary), f"HSET tier:2 tier {'a' * 100_000}")
@@ -423,7 +433,7 @@ def test_replica_of_an_emptied_primary_is_scanned_without_permission_for_info(se
         run_commands(connect(emptied), "CONFIG SET repl-diskless-sync-delay 0 repl-ping-replica-period 1")
         run_commands(connect(emptied), "ACL SETUSER default -info")
         follow_primary(standby, emptied)
-        wait_until(lambda: try_reopen(replica), timeout=30)
+        wait_until(try_next_session, timeout=30)
         replica.catch_up()
         assert not replica.rows["tiers"]
 

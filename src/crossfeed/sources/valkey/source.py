@@ -1,6 +1,8 @@
 """The connector for Valkey and Redis. Tables are declared in the configuration."""
 
 import contextlib
+import dataclasses
+import functools
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 
@@ -29,12 +31,18 @@ from crossfeed.sources.valkey.topology import connect_to_primaries, fetch_slot_c
 _SAMPLE_KEY_COUNT = 1000
 
 
+@functools.cache
+def _get_url_history(url: str) -> ReplicaHistory:
+    """The offsets outlast a source, since a failing capture in a cluster gets a new one at each handover."""
+    return ReplicaHistory()
+
+
 class ValkeySource(Source[ValkeyConfig]):
     computes_logged_rows = True
 
     def __init__(self, context: ShardContext[ValkeyConfig]) -> None:
         super().__init__(context)
-        self._replica_history = ReplicaHistory()
+        self._replica_history = dataclasses.replace(_get_url_history(context.url), delay_seconds={})
 
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
         layout = TableLayout(self.context, self._resolve_table_name(".".join(name_parts)))
