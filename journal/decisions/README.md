@@ -33,6 +33,7 @@ Each has the problem, the options, their figures and the choice.
 - [The exchange between workers](engine/exchange.md)
 - [Fan-outs](engine/fan-out.md) *(superseded)*
 - [Changes per CPU-second, against Flink](engine/flink-comparison.md)
+- [A view joins its group by a fill, not by a merge](engine/groups-fill-in-place.md)
 - [Hot keys](engine/hot-keys.md)
 - [Late-bound dimensions](engine/late-binding.md)
 - [The engine as a graph of operators](engine/operator-graph.md)
@@ -95,6 +96,7 @@ Each has the problem, the options, their figures and the choice.
 
 ## storage
 
+- [Format 3: groups, explicit phases, and objects that are sufficient](storage/format-3.md)
 - [Checksums of local files](storage/local-checksums.md)
 - [Stored layers, manifests and takeover](storage/storage.md)
 

@@ -161,7 +161,8 @@ on and off, and with PostgreSQL.
 
 ## State
 
-Steps 1 to 9 are on the branch `typed-plan`, not on main. No query in PostgreSQL's dialect goes through the text planner
+Steps 1 to 9 are the commits `72d33bfb..daa46750` of main's history, and are not in the tree: `git cherry-pick` that range to continue. Nobody else has tried to break them.
+Gateways then send plans to query nodes instead of SQL, so both must be upgraded together. No query in PostgreSQL's dialect goes through the text planner
 there. **All three targets are still missed.** The source grew by 3,100 lines, since step 11 has most of the deletions.
 
 This is the CPU time in milliseconds after each step, for the queries of the first table. Each figure is the median of
