@@ -278,7 +278,7 @@ class Executor:
                 self.close_portal(name)
         for portal in held_portals:
             self._start_portal(portal)
-            self.reader.spool_running_stream()
+            self.reader.transaction.spool_running_stream()
             portal.is_held = True
             portal.commit_zone = portal.commit_zone or self.settings.get_value("timezone")
         self._savepoints.clear()
@@ -343,7 +343,7 @@ class Executor:
                         rows = convert_time_zone(
                             rows, portal.columns or (), portal.binary_flags or (), self.reader.front_end
                         )
-                self.client.deadline = self.reader.snapshot_deadline
+                self.client.deadline = self.reader.transaction.snapshot_deadline
                 self.client.write_bytes(get_contiguous_bytes(rows))
         return row_count
 
@@ -429,7 +429,7 @@ class Executor:
                 self.settings.restore_state(settings)
                 self.close_portals(portal_count)
                 if self.status is TransactionStatus.FAILED:
-                    self.reader.recover_from_error()
+                    self.reader.transaction.recover_from_error()
                 self.status = TransactionStatus.ACTIVE
                 return "ROLLBACK"
             case "CLOSE CURSOR" if name:

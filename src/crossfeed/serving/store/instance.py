@@ -3,7 +3,7 @@
 Analysts' SQL runs inside gateways and query nodes, behind four layers:
 
 1. This module disables file access, extensions and Python replacement scans, and locks the settings.
-2. `reader` runs every query in a read-only transaction.
+2. `transaction` runs every query in a read-only transaction.
 3. `commands` handles transaction control and SET itself, and lets only queries reach DuckDB.
 4. `emitter` writes a query's SQL, or else `access` checks its tables and functions against allow-lists.
 """

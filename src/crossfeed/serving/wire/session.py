@@ -51,6 +51,7 @@ class Session:
             context.config, login, int.from_bytes(key[:4]), context.analyzers.version
         )
         self._reader = SnapshotReader(context, login, self._settings, cancellation, client.write_warning)
+        self._transaction = self._reader.transaction
         self._executor = Executor(client, self._reader, self._settings, cancellation)
         self._reported_values: dict[str, str] = {}
         self._is_statement_running = False
@@ -92,10 +93,10 @@ class Session:
                 self._write_ready()
 
     def _read_message(self) -> tuple[bytes, MessageBody]:
-        with self._idle_streams.track_reader(self._reader, self._cancellation.user_name):
+        with self._idle_streams.track_reader(self._transaction, self._cancellation.user_name):
             while True:
-                self._client.deadline = self._reader.snapshot_deadline
-                if self._reader.has_running_stream:
+                self._client.deadline = self._transaction.snapshot_deadline
+                if self._transaction.has_running_stream:
                     check_at = time.monotonic() + _IDLE_CHECK_INTERVAL
                     self._client.deadline = min(self._client.deadline or math.inf, check_at)
                 try:
@@ -103,12 +104,12 @@ class Session:
                 except TimeoutError as error:
                     if error.errno:
                         raise
-                self._reader.expire_snapshot()
-                if self._idle_streams.is_over_limit(self._reader):
+                self._transaction.expire_snapshot()
+                if self._idle_streams.is_over_limit(self._transaction):
                     self._is_statement_running = False
                     self._cancellation.start_statement(self._transaction_timeout)
                     with suppress(SqlError):  # The next fetch raises it.
-                        self._reader.spool_running_stream(self._client.has_input)
+                        self._transaction.spool_running_stream(self._client.has_input)
                     release_free_memory()
 
     def _handle_message(self, message_type: bytes, body: MessageBody) -> bool:
@@ -116,7 +117,7 @@ class Session:
         if not self._is_statement_running:
             self._cancellation.start_statement(self._settings.statement_timeout_seconds)
         self._is_statement_running = message_type in b"PBD"
-        self._reader.is_last_statement = False
+        self._transaction.is_last_statement = False
         try:
             self._handlers[message_type](body)
             return True
@@ -146,7 +147,7 @@ class Session:
             self._executor.end_transaction(is_committed=True)
 
     def _mark_last_statement(self, ends_request: bool) -> None:
-        self._reader.is_last_statement = ends_request and self._executor.status is TransactionStatus.IDLE
+        self._transaction.is_last_statement = ends_request and self._executor.status is TransactionStatus.IDLE
 
     def _handle_query(self, body: MessageBody) -> None:
         statements = split_statements(body.read_string())

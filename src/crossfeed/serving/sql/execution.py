@@ -1,0 +1,272 @@
+"""Runs a session's compiled queries in its snapshot, and encodes their rows."""
+
+from collections.abc import Callable
+from contextlib import AbstractContextManager, ExitStack
+from functools import partial
+
+import duckdb
+import pyarrow as pa
+
+from crossfeed.model.types import quote_literal
+from crossfeed.serving.admission import Cancellation
+from crossfeed.serving.context import ReaderContext
+from crossfeed.serving.errors import (
+    ResultChangedError,
+)
+from crossfeed.serving.planning.runner import PlanRunner
+from crossfeed.serving.sharding.query import ShardedQuery
+from crossfeed.serving.sql import status
+from crossfeed.serving.sql.access import (
+    QueryReferences,
+    check_column_count,
+)
+from crossfeed.serving.sql.commands import Query
+from crossfeed.serving.sql.compiler import DuckDbQuery
+from crossfeed.serving.sql.postgres.analyzer import Analysis
+from crossfeed.serving.sql.postgres.front_end import FrontEnd
+from crossfeed.serving.sql.transaction import ReadTransaction
+from crossfeed.serving.wire import pg_types
+from crossfeed.serving.wire.chunks import VECTOR_ROW_COUNT, ChunkEncoder, RowFormat, expand_format_flags
+from crossfeed.serving.wire.encoding import (
+    build_value_expression,
+    encode_values,
+    format_values,
+)
+from crossfeed.serving.wire.pg_types import ResultColumn, describe_column
+from crossfeed.serving.wire.results import MessageChunks, QueryResult, RowStream
+
+PLAN_COLUMN = ResultColumn("QUERY PLAN", pg_types.TEXT)
+
+
+class ColumnsChangedError(Exception):
+    """A view was redefined between a query's analysis and its snapshot."""
+
+
+class QueryExecution:
+    """Belongs to one session."""
+
+    def __init__(
+        self,
+        context: ReaderContext,
+        transaction: ReadTransaction,
+        front_end: FrontEnd,
+        cancellation: Cancellation,
+        write_warning: Callable[[str], None],
+    ) -> None:
+        self._context = context
+        self._database = context.database
+        self._transaction = transaction
+        self._front_end = front_end
+        self._cancellation = cancellation
+        self._write_warning = write_warning
+
+    def describe_result(
+        self, prefix: str, sql: str, references: QueryReferences, reads_rows: bool
+    ) -> list[ResultColumn]:
+        """Return the result columns of `sql`, which is in DuckDB's dialect."""
+        with self._transaction.enter_query(references, reads_rows), self._hold_slot(QueryReferences()):
+            return (
+                [PLAN_COLUMN] if prefix else _describe_relation(self._transaction.cursor.sql(sql), references)
+            )
+
+    def open_postgres_result(
+        self, query: Query, analysis: Analysis, row_format: RowFormat
+    ) -> tuple[list[ResultColumn], RowStream]:
+        columns = [PLAN_COLUMN] if query.prefix else analysis.columns
+        _check_result_types(columns, row_format.expected_columns)
+        self._transaction.spool_running_stream()
+        hold_slot = partial(self._hold_slot, QueryReferences())
+        chunks = self._front_end.run_query(query, analysis, columns, row_format, hold_slot)
+        first_chunk, is_last = next(chunks)
+        if is_last:
+            return columns, RowStream(first_chunk)
+
+        def read_later_chunks() -> MessageChunks:
+            with self._transaction.close_stream(chunks.close):
+                yield None
+                yield from (chunk for chunk, _ in chunks)
+
+        next(later_chunks := read_later_chunks())
+        self._transaction.running_stream = RowStream(first_chunk, later_chunks)
+        return columns, self._transaction.running_stream
+
+    def open_result(
+        self, prefix: str, query: DuckDbQuery, row_format: RowFormat
+    ) -> tuple[list[ResultColumn], RowStream]:
+        sql, references = query.sql, query.references
+        with self._transaction.enter_query(references, reads_rows=True) as views:
+            for name, columns in query.view_columns:
+                if (table := views[name].table) and table.view.columns != columns:
+                    raise ColumnsChangedError
+            compute_result = partial(self._compute_result, prefix, query, row_format)
+            snapshot_ids = frozenset(views[name].status.snapshot_id for name in references.view_names)
+            if references.is_deterministic and snapshot_ids and all(snapshot_ids) and not prefix:
+                inputs = (
+                    snapshot_ids,
+                    tuple(query.columns or ()),
+                    self._transaction.time_zone,
+                    tuple(row_format.binary_flags),
+                    row_format.encode_rows,
+                )
+                cache = self._context.result_cache
+                result = cache.get_or_compute((sql, inputs), compute_result, self._cancellation)
+                if not result.later_chunks:  # Only a complete result can be another statement's.
+                    self._check_description(query, result.columns, row_format.expected_columns)
+            else:
+                result = compute_result()
+            stream = RowStream(result.first_chunk, result.later_chunks)
+            self._transaction.running_stream = stream if result.later_chunks else None
+            if result.later_chunks:
+                self._context.idle_streams.wait_for_capacity(self._cancellation)
+        for name in sorted(references.view_names):
+            for warning in status.build_staleness_warnings(
+                views[name].status, self._context.get_latest_time()
+            ):
+                self._write_warning(warning)
+        return result.columns, stream
+
+    def _compute_result(self, prefix: str, query: DuckDbQuery, row_format: RowFormat) -> QueryResult:
+        sql, references = query.sql, query.references
+        with ExitStack() as resources:
+            columns = (
+                [PLAN_COLUMN]
+                if prefix
+                else query.columns or _describe_relation(self._transaction.cursor.sql(sql), references)
+            )
+            self._check_description(query, columns, row_format.expected_columns)
+            flags = expand_format_flags(row_format.binary_flags, len(columns))
+            is_generated, batches = query.columns is not None, None
+            runner = self._create_runner(references, prefix, resources) if references.view_names else None
+            is_sharded = isinstance(runner, ShardedQuery)
+            if isinstance(runner, ShardedQuery):  # It holds no slot while the query nodes work.
+                forwarded_sql = (
+                    query.columns and references.is_deterministic and runner.forward_query(sql, query.columns)
+                )
+                sql = forwarded_sql or runner.prepare_steps(sql, is_generated)
+            with self._hold_slot(references, is_continuation=is_sharded):
+                if runner and not is_sharded:
+                    sql = runner.prepare_steps(sql, is_generated)
+                if runner and is_generated and not prefix:
+                    batches = self._format_rows(runner.project_rows(sql), columns, flags)
+                if runner and not batches:
+                    runner.register_tables()
+                if prefix:
+                    [(_, plan), *_] = self._transaction.cursor.execute(f"{prefix} {sql}").fetchall()
+                    plan = "\n".join([*(runner.explanations if runner else ()), plan.rstrip()])
+                    sql = f"SELECT unnest(split({quote_literal(plan)}, chr(10)))"
+                batches = batches or self._run_in_duckdb(sql, columns, flags, query.text_zone)
+                encode = partial(encode_values, convert_to_binary=self._front_end.convert_to_binary)
+                column_encoders = [
+                    partial(encode, pg_type=column.type, is_binary=flag)
+                    for column, flag in zip(columns, flags, strict=True)
+                ]
+                encoder = ChunkEncoder(resources.enter_context(batches), column_encoders, row_format)
+                first_chunk, later_chunks = encoder.encode_chunk(), None
+            if not encoder.is_finished:
+                later_chunks = self._stream_chunks(encoder, references, resources.pop_all())
+                next(later_chunks)
+        return QueryResult(columns, first_chunk, later_chunks)
+
+    def _check_description(
+        self, query: DuckDbQuery, columns: list[ResultColumn], expected_columns: list[ResultColumn] | None
+    ) -> None:
+        """DuckDB names a column by its expression, which includes the values of the parameters."""
+        if (
+            query.description_sql
+            and expected_columns
+            and _list_names(columns) != _list_names(expected_columns)
+        ):
+            described = _describe_relation(
+                self._transaction.cursor.sql(query.description_sql), query.references
+            )
+            if len(described) == len(columns) == len(expected_columns):
+                columns = [
+                    column if column.name == other.name else column._replace(name=expected.name)
+                    for column, other, expected in zip(columns, described, expected_columns, strict=True)
+                ]
+        _check_result_types(columns, expected_columns)
+
+    def _create_runner(self, references: QueryReferences, prefix: str, resources: ExitStack) -> PlanRunner:
+        views = self._transaction.get_views()
+        if not self._context.query_nodes:
+            versions = {name: table for name in references.view_names if (table := views[name].table)}
+            return resources.enter_context(
+                self._database.create_local_query(
+                    self._transaction.cursor, versions, self._transaction.time_zone, self._cancellation
+                )
+            )
+        sharded = ShardedQuery(
+            self._context,
+            self._transaction.cursor,
+            views,
+            references.view_names,
+            self._transaction.time_zone,
+            self._cancellation,
+            is_dry_run=prefix == "EXPLAIN",
+        )
+        resources.callback(sharded.close)
+        return sharded
+
+    def _format_rows(
+        self, arrays: list[pa.Array] | None, columns: list[ResultColumn], flags: list[bool]
+    ) -> pa.RecordBatchReader | None:
+        formatted = {
+            str(index): format_values(values, columns[index].type, flags[index], self._transaction.time_zone)
+            for index, values in enumerate(arrays or ())
+        }
+        if not formatted or any(values is None for values in formatted.values()):
+            return None
+        return pa.table(formatted).to_reader()
+
+    def _run_in_duckdb(
+        self, sql: str, columns: list[ResultColumn], flags: list[bool], text_zone: str | None
+    ) -> pa.RecordBatchReader:
+        expressions = [
+            f"{build_value_expression(f'#{index + 1}', column.type, flags[index], text_zone)} AS c{index}"
+            for index, column in enumerate(columns)
+        ]
+        return self._transaction.cursor.sql(f"SELECT {', '.join(expressions)} FROM ({sql})").to_arrow_reader(
+            VECTOR_ROW_COUNT
+        )
+
+    def _hold_slot(
+        self, references: QueryReferences, is_continuation: bool = False
+    ) -> AbstractContextManager[None]:
+        queue = self._database.query_queue if references.view_names else self._context.metadata_queue
+        return queue.hold_slot(self._cancellation, is_continuation)
+
+    def _stream_chunks(
+        self, encoder: ChunkEncoder, references: QueryReferences, resources: ExitStack
+    ) -> MessageChunks:
+        """Hold a slot while a chunk is computed, and none while the client reads it.
+
+        The caller discards the first item, so that closing the generator always runs its cleanup.
+        """
+        with self._transaction.close_stream(resources.close), resources:
+            yield None
+            while not encoder.is_finished:
+                with self._transaction.allow_interrupt(), self._hold_slot(references, is_continuation=True):
+                    chunk = encoder.encode_chunk()
+                yield chunk
+
+
+def _describe_relation(relation: duckdb.DuckDBPyRelation, references: QueryReferences) -> list[ResultColumn]:
+    names = relation.columns
+    check_column_count(len(names))
+    if len(references.column_names) == len(names):
+        names = [name or default for name, default in zip(references.column_names, names, strict=True)]
+    return [
+        describe_column(name, duckdb_type) for name, duckdb_type in zip(names, relation.types, strict=True)
+    ]
+
+
+def _check_result_types(columns: list[ResultColumn], expected_columns: list[ResultColumn] | None) -> None:
+    """As in PostgreSQL, the names are part of a result's type."""
+    if expected_columns and [(column.name, column.type.oid) for column in columns] != [
+        (column.name, column.type.oid) for column in expected_columns
+    ]:
+        raise ResultChangedError
+
+
+def _list_names(columns: list[ResultColumn]) -> list[str]:
+    return [column.name for column in columns]
