@@ -129,21 +129,21 @@ def test_queued_query_of_another_user_is_not_waited_for():
 
 
 def test_large_queries_of_one_user_are_translated_one_at_a_time(postgres_gateway, monkeypatch):
-    translate_query, running, running_counts = compiler.translate_query, [], []
+    plan_query, running, running_counts = compiler.plan_query, [], []
 
     def translate_slowly(*arguments):
         running.append(1)
         time.sleep(1.2)
         running_counts.append(len(running))
         running.pop()
-        return translate_query(*arguments)
+        return plan_query(*arguments)
 
     def count_orders(first_id):
         with postgres_gateway.connect() as connection:
             ids = ",".join(map(str, range(first_id, 1500)))
             return connection.execute(f"SELECT count(*) FROM freight WHERE order_id IN ({ids})").fetchone()[0]
 
-    monkeypatch.setattr(compiler, "translate_query", translate_slowly)
+    monkeypatch.setattr(compiler, "plan_query", translate_slowly)
     with ThreadPoolExecutor() as pool:
         assert list(pool.map(count_orders, range(3))) == [1000, 999, 998]
     assert running_counts == [1, 1, 1]

@@ -14,6 +14,7 @@ from crossfeed.model.errors import TransientError
 from crossfeed.serving.admission import AdmissionQueue
 from crossfeed.serving.idle_streams import IdleStreams
 from crossfeed.serving.sharding.client import QueryNodeClient
+from crossfeed.serving.shortcuts import Shortcuts
 from crossfeed.serving.sql.egress import EgressRow
 from crossfeed.serving.sql.postgres.analyzer import Analyzers
 from crossfeed.serving.sql.result_cache import ResultCache
@@ -54,6 +55,7 @@ class ReaderContext:
     read_head: Callable[[ShardId], Awaitable[HeadRead]] = field(kw_only=True)
     get_time: Callable[[], float] = time.time
     is_time_known: Callable[[], bool] = lambda: True
+    shortcuts: Shortcuts = field(default_factory=Shortcuts)
     result_cache: ResultCache = field(default_factory=ResultCache)
     translation_cache: SizedCache[Any] = field(default_factory=lambda: SizedCache(_TRANSLATION_CACHE_BYTES))
     loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)

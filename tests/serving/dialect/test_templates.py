@@ -79,7 +79,7 @@ class Variant:
         return f"SELECT {call} FROM ({format_values(rows)}) t({', '.join(['n', *names])})"
 
     def apply_template(self):
-        call, clauses = self.call, AggregateClauses(add_column=str)
+        call, clauses = self.call, AggregateClauses(add_aggregate=lambda aggregate: aggregate.sql)
         if self.kind == "w":
             call = replace(call, clauses=AggregateClauses(window_sql="(PARTITION BY g ORDER BY n)"))
         elif self.kind == "a":

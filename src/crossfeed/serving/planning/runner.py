@@ -79,19 +79,32 @@ class PlanRunner(ABC):
         with limit_nesting():
             while True:
                 plan, texts = build_plan(shape, *self._planner_arguments, declined), dict(literals)
-                if plan.has_joins and not self._has_joins:
-                    self._has_joins = True
-                    set_range_joins(self._connection, is_enabled=not plan.has_semijoins)
-                for step in plan.steps:
-                    self._final_step = (plan, texts) if step is plan.steps[-1] else None
-                    if (text := self._run_request(replace_placeholders(step.request, texts))) is None:
-                        break
-                    texts[step.placeholder] = text
-                else:
+                if (decision := self._run_steps(plan, texts)) is None:
                     return replace_placeholders(plan.sql, texts)
-                if step.decision in declined:
+                if decision in declined:
                     raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, "a column has an unsupported type")
-                declined |= {step.decision}
+                declined |= {decision}
+
+    def prepare_plan(self, plan: QueryPlan) -> str:
+        """Like `prepare_steps`, for a plan of which no step can be declined."""
+        texts: dict[str, str] = {}
+        with limit_nesting():
+            decision = self._run_steps(plan, texts)
+        assert decision is None
+        return replace_placeholders(plan.sql, texts)
+
+    def _run_steps(self, plan: QueryPlan, texts: dict[str, str]) -> Decision | None:
+        """Add the result of each step to `texts`. Return the decision of the first that is declined."""
+        if plan.has_joins and not self._has_joins:
+            self._has_joins = True
+            set_range_joins(self._connection, is_enabled=not plan.has_semijoins)
+        for step in plan.steps:
+            self._final_step = (plan, texts) if step is plan.steps[-1] else None
+            request = replace_placeholders(step.request, texts) if texts else step.request
+            if (text := self._run_request(request)) is None:
+                return step.decision
+            texts[step.placeholder] = text
+        return None
 
     def project_rows(self, sql: str) -> list[pa.Array] | None:
         """Return the result columns of the `sql` from `run_steps`, if they are small and need no DuckDB."""

@@ -55,7 +55,8 @@ def replace_placeholders(part: PartT, texts: Mapping[str, str]) -> PartT:
         result = _PLACEHOLDER.sub(lambda match: texts[match[0]], part)
     elif isinstance(part, Call):
         template = _PLACEHOLDER.sub(lambda match: escape_braces(texts[match[0]]), part.template)
-        result = Call(template, replace_placeholders(part.arguments, texts), part.operator)
+        arguments = replace_placeholders(part.arguments, texts)
+        result = msgspec.structs.replace(part, template=template, arguments=arguments)
     elif isinstance(part, tuple):
         result = tuple(replace_placeholders(item, texts) for item in part)
     elif isinstance(part, msgspec.Struct):

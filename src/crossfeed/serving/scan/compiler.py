@@ -27,7 +27,7 @@ from crossfeed.serving.scan.operands import (
     split_combined,
 )
 from crossfeed.serving.scan.operators import apply_operator
-from crossfeed.serving.scan.ranges import MIRRORED_OPERATORS, find_members, find_word_range
+from crossfeed.serving.scan.ranges import MIRRORED_OPERATORS, find_members, find_word_range, parse_words
 from crossfeed.serving.scan.requests import Call, Value
 from crossfeed.serving.store.segments import ColumnSegment, WordChunk
 from crossfeed.serving.store.stored_table import TableVersion
@@ -126,6 +126,14 @@ class Compiler:
 
     def _compile_call(self, call: Call) -> Operand:
         if not (columns := list_columns([call])):
+            bounds = (
+                call.sql_type
+                and not call.arguments
+                and call.texts
+                and parse_words(call.texts[0], call.sql_type)
+            )
+            if bounds and abs(bounds[0]) < MAX_WORD:
+                return build_constant(bounds[0], call.sql_type)
             [array] = self._evaluator.context.get_or_compute(
                 (call,), lambda: self._evaluator.evaluate_values([call], {}, 1)
             )

@@ -114,6 +114,8 @@ class Evaluator:
     def get_type(self, value: Value) -> str:
         if isinstance(value, InputColumn):
             return get_carried_type(self._column_types[value.input_index, value.name])
+        if value.sql_type:
+            return value.sql_type
         names: dict[Value, str] = {}
         sql = self._format_call(value, (), names)
         columns = [f"NULL::{get_carried_type(self.get_type(leaf))} AS {name}" for leaf, name in names.items()]

@@ -6,6 +6,8 @@ conditions. The result counts only if none has been true, and DuckDB raises the 
 
 import functools
 
+from msgspec.structs import replace
+
 from crossfeed.model.plan import InputColumn
 from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.plan import format_value
@@ -22,7 +24,12 @@ _FALSE = Call("false")
 @functools.lru_cache(1024)
 def split_guards(value: Value) -> tuple[Value, tuple[Value, ...]]:
     """Return a value that equals `value` where none of the conditions is true, and those conditions."""
-    if isinstance(value, InputColumn) or _ERROR_MARKER not in format_value(value) or find_hourly_call(value):
+    if isinstance(value, InputColumn) or value.operator == "HOURLY":
+        return value, ()
+    if value.operator == "CHECK":
+        (result, result_guards), (condition, condition_guards) = map(split_guards, value.arguments[:2])
+        return result, tuple(dict.fromkeys((*result_guards, *condition_guards, condition)))
+    if _ERROR_MARKER not in format_value(value) or (not value.sql_type and find_hourly_call(value)):
         return value, ()
     parts = list(map(split_guards, value.arguments))
     arguments = tuple(argument for argument, _ in parts)
@@ -32,7 +39,7 @@ def split_guards(value: Value) -> tuple[Value, tuple[Value, ...]]:
         return result, guards + body_guards
     if value.operator == "IF":
         return _split_choice(parts)
-    return Call(value.template, arguments, value.operator), guards
+    return replace(value, arguments=arguments), guards
 
 
 def _split_choice(parts: list[tuple[Value, tuple[Value, ...]]]) -> tuple[Value, tuple[Value, ...]]:

@@ -2,6 +2,7 @@
 
 import re
 from contextlib import suppress
+from datetime import UTC, datetime, timedelta
 from decimal import Context, Decimal
 from typing import Literal, NamedTuple
 
@@ -80,6 +81,10 @@ def find_members(condition: Value, evaluator: Evaluator) -> tuple[Value, ColumnV
     if found := find_word_range(condition, evaluator):
         return found.value, np.arange(found.low, found.high + 1)
     value, constant = condition.arguments
+    if isinstance(constant, Call) and constant.texts and not constant.arguments:
+        with suppress(duckdb.Error):
+            if (members := _parse_members(constant.texts, evaluator.get_type(value))) is not None:
+                return value, members
     if comparison := split_comparison(condition):
         value, constant = comparison[0], Call("[{0}]", comparison[2:], "", condition.time_zone)
     if not isinstance(constant, Call) or list_columns([constant]):
@@ -97,6 +102,17 @@ def find_members(condition: Value, evaluator: Evaluator) -> tuple[Value, ColumnV
     return None
 
 
+def _parse_members(texts: tuple[str, ...], sql_type: str) -> ColumnValues | None:
+    if sql_type == "VARCHAR":
+        return pa.array(texts, pa.large_string())
+    bounds = [pair for text in texts if (pair := parse_words(text, sql_type)) and abs(pair[0]) < MAX_WORD]
+    return (
+        np.array([low for low, high in bounds if low == high], np.int64)
+        if len(bounds) == len(texts)
+        else None
+    )
+
+
 def _find_equal_words(
     sql_type: str, constant: Value, time_zone: str, evaluator: Evaluator
 ) -> tuple[int, int] | None:
@@ -104,6 +120,8 @@ def _find_equal_words(
     limits = get_exact_limits(sql_type)
     if not (limits or sql_type in _WORD_TEMPLATES or sql_type == "DOUBLE"):
         return None
+    if isinstance(constant, Call) and constant.texts and (bounds := parse_words(constant.texts[0], sql_type)):
+        return bounds
     if (word := _parse_literal(constant, sql_type, limits[0] if limits else None)) is not None:
         return word, word
     converted = f"CAST({{0}} AS {sql_type})"
@@ -121,6 +139,24 @@ def _find_equal_words(
             return None
         return int(words[0]), int(words[-1])
     return word + is_below, word - is_above
+
+
+def parse_words(text: str, sql_type: str) -> tuple[int, int] | None:
+    """Like `_find_equal_words`, for PostgreSQL's `text` of a constant that is compared with `sql_type`.
+
+    PostgreSQL has cast the constant, so it is an exact number if `sql_type` is one, and else of that type.
+    """
+    if limits := get_exact_limits(sql_type):
+        whole, _, fraction = text.partition(".")
+        word, remainder = divmod(int(whole + fraction) * 10 ** limits[0], 10 ** len(fraction))
+        return word + bool(remainder), word
+    if sql_type in _WORD_TEMPLATES:
+        with suppress(ValueError):  # Such as infinity, or a year before 1 or after 9999.
+            moment = datetime.fromisoformat(text)
+            unit = timedelta(days=1) if sql_type == "DATE" else timedelta(microseconds=1)
+            word = (moment - datetime(1970, 1, 1, tzinfo=moment.tzinfo and UTC)) // unit
+            return word, word
+    return None
 
 
 def _parse_literal(constant: Value, sql_type: str, scale: int | None) -> int | None:

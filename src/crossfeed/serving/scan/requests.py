@@ -10,7 +10,7 @@ from crossfeed.model.plan import InputColumn
 Operator = Literal[
     "", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=", "AND", "OR", "NOT", "IS NULL", "IF", "COALESCE",
     "BETWEEN", "CAST", "HOURLY", "IN", "isinf", "isfinite", "epoch_us", "SUMMAND", "QUOTIENT", "//", "%",
-    "signbit",
+    "signbit", "/", "EXACT", "CHECK",
 ]  # fmt: skip
 
 Value = Union[InputColumn, "Call"]
@@ -27,14 +27,20 @@ class Call(msgspec.Struct, frozen=True, cache_hash=True):
             `HOURLY` is any function that
             depends only on the date and the hour of a timestamp, in some time zone. `IN` tests whether
             a value is in a constant list. `SUMMAND` returns its argument, or fails if that is beyond 1e140.
-            `QUOTIENT` is the function of `model.exact.quotients`.
+            `QUOTIENT` is the function of `model.exact.quotients`, and `EXACT` one of `EXACT_FUNCTIONS`.
+            `CHECK` returns its first argument, or fails if its second is true. Any others are for `template`.
         time_zone: The setting under which `template` is evaluated.
+        sql_type: The type of the result. If it is empty, DuckDB must bind `template` to find it.
+        texts: PostgreSQL's text of a constant or of each element of a constant list, unless one is NULL.
+            For `EXACT`, the name of the function.
     """
 
     template: str
     arguments: tuple[Value, ...] = ()
     operator: Operator = ""
     time_zone: str = "UTC"
+    sql_type: str = ""
+    texts: tuple[str, ...] = ()
 
 
 class Aggregate(msgspec.Struct, frozen=True):

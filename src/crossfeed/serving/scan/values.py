@@ -3,6 +3,8 @@
 import functools
 import re
 
+from msgspec.structs import replace
+
 from crossfeed.model.plan import Expression, InputColumn
 from crossfeed.model.stored_view import StoredView
 from crossfeed.model.types import get_carried_type
@@ -60,10 +62,8 @@ class ViewBinder:
                 carried = find_hourly_call(carried) or carried
             is_flat = get_carried_type(sql_type) == sql_type
             return carried if is_flat else Call(f"CAST({{0}} AS {escape_braces(sql_type)})", (carried,))
-        call = find_hourly_call(value) or value
-        return Call(
-            call.template, tuple(map(self.bind_value, call.arguments)), call.operator, self._time_zone
-        )
+        call = value if value.sql_type else find_hourly_call(value) or value
+        return replace(call, arguments=tuple(map(self.bind_value, call.arguments)), time_zone=self._time_zone)
 
     def list_implied_bounds(self, condition: Value) -> list[Value]:
         """Return bounds on a timestamp, for the zone maps, that follow from a comparison of its date."""

@@ -6,7 +6,7 @@ queries of drivers and tools go to PostgreSQL, and `access` checks all others.
 """
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from typing import NamedTuple
 
@@ -16,11 +16,14 @@ from crossfeed.model.schema import Column
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.planning.plan import QueryPlan
+from crossfeed.serving.planning.rules import NotCoveredError
 from crossfeed.serving.planning.syntax import VIEW_SCHEMA
+from crossfeed.serving.planning.typed_planner import TypedPlan, plan_query
 from crossfeed.serving.sql import duckdb_dialect, status
 from crossfeed.serving.sql.access import QueryReferences, check_query
 from crossfeed.serving.sql.analysis.catalog import Volatility
-from crossfeed.serving.sql.analysis.conversion import convert_tree
+from crossfeed.serving.sql.analysis.conversion import AnalyzedQuery, convert_tree
 from crossfeed.serving.sql.commands import Query
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
 from crossfeed.serving.sql.emitter.translation import translate_query
@@ -59,6 +62,8 @@ class DuckDbQuery(NamedTuple):
     """In DuckDB's dialect, `sql` with NULL for each parameter, if there is one."""
     text_zone: str | None = None
     """The session's time zone, if the text of a result needs PostgreSQL's rules for it."""
+    plan: QueryPlan | None = None
+    """If it is set, `sql` is the client's text with the parameters, and is not run."""
 
 
 class QueryCompiler:
@@ -215,19 +220,57 @@ class QueryCompiler:
             self._front_end.begin_transaction(),
             parameters,
         )
-        translation = translate_query(tree, context)
+        plan = None
+        if typed_plan := self._get_typed_plan(analysis, tree, context):
+            plan, volatility = typed_plan.bind_condition(context)
+            sql = "\0".join([analysis.sql, *filter(None, parameters)])
+            translation = typed_plan.translation._replace(sql=sql, volatility=volatility)
+        else:
+            translation = translate_query(tree, context)
         references = list_references(analysis)
         references.is_deterministic &= translation.volatility < Volatility.VOLATILE
         view_columns = [
             (name, columns) for schema, name, columns in analysis.relations.values() if schema == VIEW_SCHEMA
         ]
-        query = DuckDbQuery(translation.sql, references, analysis.columns, view_columns)
+        query = DuckDbQuery(translation.sql, references, analysis.columns, view_columns, plan=plan)
         if any(map(has_instants, translation.types)) and context.has_other_rules(context.time_zone):
             query = query._replace(text_zone=context.time_zone)
         if translation.volatility is Volatility.IMMUTABLE:
             texts = [query.sql, analysis.tree_text, *filter(None, parameters)]
             cache.put((analysis, parameters), query, sum(map(len, texts)))
         return query
+
+    def _get_typed_plan(
+        self, analysis: Analysis, tree: AnalyzedQuery, context: TranslationContext
+    ) -> TypedPlan | None:
+        """Return None if the text planner must plan the query."""
+        if self._context.query_nodes or not self._context.shortcuts.plans_typed_tree:
+            return None
+        cache = self._context.translation_cache
+
+        def build_key(indexes: Sequence[int]) -> Hashable:
+            return TypedPlan, analysis, tuple((index, context.parameters[index]) for index in indexes)
+
+        # Which parameters a plan depends on is known only after the first. None marks an uncovered query.
+        [indexes] = cache.get((TypedPlan, analysis)) or [()]
+        if indexes is None:
+            return None
+        if plan := cache.get(build_key(indexes)):
+            return plan
+        view_names = {
+            oid: item.name for oid, item in analysis.relations.items() if item.schema == VIEW_SCHEMA
+        }
+        try:
+            plan = plan_query(tree, context, view_names)
+        except NotCoveredError:
+            cache.put((TypedPlan, analysis), [None], 0)
+            return None
+        cache.put((TypedPlan, analysis), [plan.parameter_indexes], 0)
+        if plan.translation.volatility is Volatility.IMMUTABLE:
+            byte_count = len(analysis.tree_text) + 2 * len(plan.plan.sql)
+            byte_count += sum(len(context.parameters[index] or "") for index in plan.parameter_indexes)
+            cache.put(build_key(plan.parameter_indexes), plan, byte_count)
+        return plan
 
 
 def list_references(analysis: Analysis) -> QueryReferences:

@@ -103,6 +103,7 @@ class QueryExecution:
             if references.is_deterministic and snapshot_ids and all(snapshot_ids) and not prefix:
                 inputs = (
                     snapshot_ids,
+                    query.plan and (query.plan.sql, *query.plan.steps),
                     tuple(query.columns or ()),
                     self._transaction.time_zone,
                     tuple(row_format.binary_flags),
@@ -145,7 +146,11 @@ class QueryExecution:
                 sql = forwarded_sql or runner.prepare_steps(sql, is_generated)
             with self._hold_slot(references, is_continuation=is_sharded):
                 if runner and not is_sharded:
-                    sql = runner.prepare_steps(sql, is_generated)
+                    sql = (
+                        runner.prepare_plan(query.plan)
+                        if query.plan
+                        else runner.prepare_steps(sql, is_generated)
+                    )
                 if runner and is_generated and not prefix:
                     batches = self._format_rows(runner.project_rows(sql), columns, flags)
                 if runner and not batches:

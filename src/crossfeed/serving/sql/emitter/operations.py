@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 from crossfeed.serving.sql.templates.intervals import build_interval_length
+from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.comparison import (
     build_comparable_decimal,
     build_equality_key,
@@ -55,15 +56,20 @@ def build_comparison_keys(operator: str, values: Sequence[Expression]) -> list[s
 
 
 def build_connective(keyword: str, conditions: Sequence[Expression]) -> Expression:
-    sql = f" {keyword} ".join(condition.sql for condition in conditions)
-    return (
-        Expression(f"({sql})", BOOL) if conditions else build_constant("t" if keyword == "AND" else "f", BOOL)
-    )
+    if not conditions:
+        return build_constant("t" if keyword == "AND" else "f", BOOL)
+    operands = [condition.sql for condition in conditions]
+    return Expression(nodes.build_junction("AND" if keyword == "AND" else "OR", operands), BOOL)
 
 
 def build_predicate(value: Expression, keywords: str) -> Expression:
     if value.type.name != "record" and value.type.category != "C":
-        return Expression(f"({value.sql} {keywords})", BOOL)
+        if keywords == "IS NOT NULL":
+            return Expression(nodes.build_value_test(value.sql), BOOL)
+        sql = nodes.build_operator(
+            "IS NULL" if keywords == "IS NULL" else "", f"({{0}} {keywords})", value.sql
+        )
+        return Expression(sql, BOOL)
     fields = value.fields or raise_unsupported(f"{keywords} on a computed row")
     return build_connective("AND", [Expression(f"({field.sql} {keywords})", BOOL) for _, field in fields])
 
@@ -72,20 +78,16 @@ def build_case(conditions: Sequence[str], results: Sequence[Expression]) -> Expr
     """The last of `results` is the default."""
 
     def choose_result(choices: Sequence[str]) -> str:
-        branches = " ".join(map("WHEN {} THEN {}".format, conditions, choices))
-        return f"CASE {branches} ELSE {choices[-1]} END" if conditions else choices[-1]
+        return nodes.build_choice(conditions, choices) if conditions else choices[-1]
 
     choice = _build_choice(unify_representations(results), choose_result)
     return replace(choice, origin=Choice(results, choose_result))
 
 
 def build_coalesce(values: Sequence[Expression]) -> Expression:
-    def choose_result(choices: Sequence[str]) -> str:
-        return f"coalesce({', '.join(choices)})"
-
-    case = build_case([f"({value.sql} IS NOT NULL)" for value in values[:-1]], values)
-    sql = choose_result([value.sql for value in unify_representations(values)])
-    return replace(case, sql=sql, origin=Choice(values, choose_result))
+    case = build_case([nodes.build_value_test(value.sql) for value in values[:-1]], values)
+    sql = nodes.build_coalesce([value.sql for value in unify_representations(values)])
+    return replace(case, sql=sql, origin=Choice(values, nodes.build_coalesce))
 
 
 def build_extremum(function_name: str, values: Sequence[Expression]) -> Expression:

@@ -5,6 +5,7 @@ from dataclasses import replace
 
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.catalog import Volatility
+from crossfeed.serving.sql.analysis.traversal import split_conjunction
 from crossfeed.serving.sql.emitter import operations
 from crossfeed.serving.sql.emitter.frames import WindowInput, is_calendar_offset
 from crossfeed.serving.sql.emitter.rows import (
@@ -21,7 +22,7 @@ from crossfeed.serving.sql.emitter.rows import (
 )
 from crossfeed.serving.sql.emitter.scalars import ScalarEmitter
 from crossfeed.serving.sql.templates.arrays import SERIES_SIGNATURES
-from crossfeed.serving.sql.values.calls import SortItem
+from crossfeed.serving.sql.values.calls import DuckDbAggregate, SortItem
 from crossfeed.serving.sql.values.comparison import (
     build_equality_key,
     convert_to_text_numeric,
@@ -91,7 +92,9 @@ class QueryEmitter(ScalarEmitter):
 
         clauses_sql = _format_sources(sources) + where_sql
         if grouping:
-            groups_sql = _format_grouping(grouping, select, clauses_sql)
+            if not grouping.names_by_sql:
+                grouping.add_aggregate(DuckDbAggregate("count", ("*",)))
+            groups_sql = self._format_groups(grouping, select, clauses_sql)
             clauses_sql = f"FROM {self._add_hidden_columns(grouping.alias, groups_sql)}{having_sql}"
         if projection:
             clauses_sql = f"FROM {projection.format_table(Rows([], clauses_sql))}"
@@ -114,11 +117,23 @@ class QueryEmitter(ScalarEmitter):
         with_sql = f"{keywords} {_join_late(ctes)} "
         return Rows(rows.values[: len(select.outputs)], rows.clauses_sql, with_sql if ctes else "")
 
+    def _format_groups(self, grouping: Grouping, select: tree.Select, clauses_sql: str) -> str:
+        """Return the table of the groups of the rows of `clauses_sql`."""
+        if select.grouping_sets is not None:
+            sets = (
+                f"({', '.join(grouping.keys[index] for index in indexes)})"
+                for indexes in select.grouping_sets
+            )
+            clauses_sql += f" GROUP BY GROUPING SETS ({', '.join(sets)})"
+        elif grouping.keys:
+            clauses_sql += f" GROUP BY {', '.join(grouping.keys)}"
+        return grouping.format_table(Rows([], clauses_sql))
+
     def _emit_source_conditions(self, select: tree.Select) -> None:
         """Repeat the conditions on a numbered source inside it, since no planner moves them past a window."""
         aliases = select.numbered_aliases.intersection(_list_preserved_aliases(select.sources))
         self._source_conditions |= {alias: [] for alias in aliases}
-        for node in filter(_is_plain_value, _split_conjunction(select.condition) if aliases else ()):
+        for node in filter(_is_plain_value, split_conjunction(select.condition) if aliases else ()):
             read_count = len(self._read_aliases)
             sql = self._emit_condition(node)
             match list(set(self._read_aliases[read_count:])):
@@ -127,7 +142,7 @@ class QueryEmitter(ScalarEmitter):
 
     def _emit_key_conditions(self, select: tree.Select) -> list[str]:
         """Like PostgreSQL, apply the parts of HAVING that read only keys before any aggregate can fail."""
-        nodes = [node for node in _split_conjunction(select.having) if _is_plain_value(node)]
+        nodes = [node for node in split_conjunction(select.having) if _is_plain_value(node)]
         if select.grouping_sets or not (
             nodes and select.group_keys and all(map(_is_plain_value, select.group_keys))
         ):
@@ -472,12 +487,6 @@ def _has_one_input_row(select: tree.Select) -> bool:
     return not (select.group_keys or select.grouping_sets) if select.group_alias else not select.sources
 
 
-def _split_conjunction(node: tree.Scalar | None) -> list[tree.Scalar]:
-    if isinstance(node, tree.Operation) and node.kind is tree.OperationKind.AND:
-        return [part for argument in node.arguments for part in _split_conjunction(argument)]
-    return [node] if node else []
-
-
 def _is_plain_value(node: tree.Scalar) -> bool:
     """Return whether `node` has no aggregate, subquery, volatile call or set-returning call."""
     if isinstance(node, tree.FunctionCall) and (
@@ -499,23 +508,14 @@ def _reads_only_tables(source: tree.Source) -> bool:
 
 def _read_group_key(grouping: Grouping, value: Expression, key: str) -> Expression:
     """Where equal values differ, as 1.0 and 1.00 do, PostgreSQL too returns any one of them."""
+
+    def add_minimum(sql: str) -> str:
+        return grouping.add_aggregate(DuckDbAggregate("min", (sql,)))
+
     sql = grouping.add_column(key)
     if build_equality_key(value) != value.sql:
-        sql = f"CASE WHEN {sql} IS NOT NULL THEN {grouping.add_column(f'min({value.sql})')} END"
-    return value.replace_sql(sql, value.scale_sql and grouping.add_column(f"min({value.scale_sql})"))
-
-
-def _format_grouping(grouping: Grouping, select: tree.Select, clauses_sql: str) -> str:
-    if select.grouping_sets is not None:
-        sets = (
-            f"({', '.join(grouping.keys[index] for index in indexes)})" for indexes in select.grouping_sets
-        )
-        clauses_sql += f" GROUP BY GROUPING SETS ({', '.join(sets)})"
-    elif grouping.keys:
-        clauses_sql += f" GROUP BY {', '.join(grouping.keys)}"
-    if not grouping.names_by_sql:
-        grouping.add_column("count(*)")
-    return grouping.format_table(Rows([], clauses_sql))
+        sql = f"CASE WHEN {sql} IS NOT NULL THEN {add_minimum(value.sql)} END"
+    return value.replace_sql(sql, value.scale_sql and add_minimum(value.scale_sql))
 
 
 def _widen_for_recursion(value: Expression) -> Expression:

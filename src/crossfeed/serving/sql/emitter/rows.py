@@ -3,6 +3,8 @@
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 
+from crossfeed.serving.sql.values import nodes
+from crossfeed.serving.sql.values.calls import DuckDbAggregate
 from crossfeed.serving.sql.values.comparison import (
     build_equality_key,
     convert_to_text_numeric,
@@ -43,7 +45,7 @@ class DerivedTable:
 
     def add_column(self, sql: str) -> str:
         name = self.names_by_sql.setdefault(sql, f"c{len(self.names_by_sql) + 1}")
-        return f"{self.alias}.{name}"
+        return nodes.build_column(self.alias, name, name)
 
     def add_value(self, value: Expression) -> Expression:
         return value.replace_sql(
@@ -66,6 +68,11 @@ class Grouping(DerivedTable):
     """The subquery that computes the group keys and the aggregates of a SELECT."""
 
     keys: list[str] = field(default_factory=list)
+    aggregates: dict[str, DuckDbAggregate] = field(default_factory=dict)
+
+    def add_aggregate(self, aggregate: DuckDbAggregate) -> str:
+        self.aggregates[aggregate.sql] = aggregate
+        return self.add_column(aggregate.sql)
 
 
 @dataclass

@@ -6,10 +6,12 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from functools import cache, partial
+from typing import cast
 
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.admission import check_cancellation
 from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.scan.requests import Operator as KernelOperator
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.catalog import Catalog, Function, Operator, Volatility
 from crossfeed.serving.sql.analysis.tree import OperationKind
@@ -21,6 +23,7 @@ from crossfeed.serving.sql.emitter.rows import DerivedTable, Grouping, TextColum
 from crossfeed.serving.sql.templates.fallback import build_fallback_call, build_fallback_cast
 from crossfeed.serving.sql.templates.registry import translate_call, translate_text_cast
 from crossfeed.serving.sql.templates.zoned_calls import has_instants
+from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call, SortItem
 from crossfeed.serving.sql.values.clock_words import contains_time
 from crossfeed.serving.sql.values.comparison import (
@@ -33,8 +36,6 @@ from crossfeed.serving.sql.values.expression import Choice, Expression, bind_onc
 from crossfeed.serving.sql.values.text_format import build_constant, format_text
 from crossfeed.serving.wire.pg_types import BOOL, INT8, NUMERIC, PgType
 
-# A template may repeat an argument, so the text can grow exponentially with the depth.
-_MAX_EXPRESSION_LENGTH = 2**24
 ROW_NUMBER_NAME = '"crossfeed:row"'
 _STRING_TYPES = ("text", "varchar", "bpchar", "citext")
 
@@ -89,8 +90,7 @@ class ScalarEmitter(ABC):
         value = self._known_values.get(node) or self._dispatch_node(node)
         if value.type is not node.type:
             raise_unsupported(f"a value of type {value.type.sql_name} in place of {node.type.sql_name}")
-        if len(value.sql) + len(value.scale_sql or "") > _MAX_EXPRESSION_LENGTH:
-            raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, "an expression is too large or nested too deeply")
+        nodes.check_length(len(value.sql) + len(value.scale_sql or ""))
         return value
 
     def _emit_condition(self, node: tree.Scalar) -> str:
@@ -245,7 +245,7 @@ class ScalarEmitter(ABC):
             case OperationKind.AND | OperationKind.OR:
                 return short_circuits.build_guarded_connective(node, arguments)
             case OperationKind.NOT:
-                return Expression(f"(NOT {arguments[0].sql})", BOOL)
+                return Expression(nodes.build_negation(arguments[0].sql), BOOL)
             case OperationKind.CASE:
                 conditions = [condition.sql for condition in arguments[:-1:2]]
                 return operations.build_case(conditions, [*arguments[1::2], arguments[-1]])
@@ -324,7 +324,7 @@ class ScalarEmitter(ABC):
                 return build_fallback_call(call)
         if operator and operations.is_decided_by_keys(operator, arguments[0].type, arguments[-1].type):
             left, right = operations.build_comparison_keys(operator, arguments)
-            return Expression(f"({left} {operator} {right})", BOOL)
+            return Expression(nodes.build_infix(left, cast(KernelOperator, operator), right), BOOL)
         return translate_call(call)
 
     def _emit_operator(self, operator: Operator, left: Expression, right: Expression) -> Expression:
@@ -372,8 +372,15 @@ class ScalarEmitter(ABC):
         is_membership = elements and operator.name == ("=" if is_any else "<>")
         if is_membership and operations.is_decided_by_keys("=", left.type, elements[0].type):
             key, *keys = operations.build_comparison_keys("=", [left, *elements])
-            return Expression(f"({key} {'IN' if is_any else 'NOT IN'} ({', '.join(keys)}))", BOOL)
+            sql = self._emit_membership(left, elements, key, keys)
+            return Expression(sql if is_any else nodes.build_negation(sql), BOOL)
         return operations.build_connective("OR" if is_any else "AND", list(map(emit_test, elements)))
+
+    def _emit_membership(
+        self, value: Expression, elements: Sequence[Expression], key: str, element_keys: Sequence[str]
+    ) -> str:
+        """Return `value IN (elements)`, given the keys by which they are compared."""
+        return f"({key} IN ({', '.join(element_keys)}))"
 
     def _emit_aggregate(self, node: tree.Aggregate) -> Expression:
         self._read_aliases.append(node.group_alias)
@@ -402,7 +409,7 @@ class ScalarEmitter(ABC):
             node.is_ordered_set,
             filter_sql,
             self._emit_window(node.window) if node.window else None,
-            None if node.window else self._groupings[node.group_alias].add_column,
+            None if node.window else self._groupings[node.group_alias].add_aggregate,
         )
         # The direct arguments of an ordered-set aggregate read the group's keys, and not its rows.
         emit_argument = self._emit_scalar if node.is_ordered_set else emit_input
@@ -481,7 +488,7 @@ def _format_window_keys(partition: Sequence[str], order: Sequence[SortItem]) -> 
 
 def _filter_value(value: Expression, filter_sql: str) -> Expression:
     def apply_filter(choices: Sequence[str]) -> str:
-        return f"CASE WHEN {filter_sql} THEN {choices[0]} END"
+        return nodes.build_choice([filter_sql], [choices[0], "NULL"])
 
     filtered = value.replace_sql(*(apply_filter([sql]) for sql in list_stored_parts([value])))
     return replace(filtered, origin=Choice([value], apply_filter))

@@ -6,6 +6,7 @@ from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.catalog import Volatility
 from crossfeed.serving.sql.analysis.tree import OperationKind
 from crossfeed.serving.sql.emitter.operations import build_case, build_connective
+from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.expression import Expression
 from crossfeed.serving.sql.values.text_format import build_constant
 from crossfeed.serving.wire.pg_types import BOOL
@@ -71,9 +72,9 @@ def build_guarded_connective(node: tree.Operation, arguments: Sequence[Expressio
     operands = [pair for pair in zip(node.arguments, arguments, strict=True) if not pair[1].is_constant]
     guard_count = max((index for index, (item, _) in enumerate(operands) if _can_fail(item)), default=0)
     guards = [
-        f"(NOT {value.sql})" if node.kind is OperationKind.AND else value.sql
+        nodes.build_negation(value.sql) if node.kind is OperationKind.AND else value.sql
         for item, value in operands[:guard_count]
-        if len(value.sql) <= _MAX_GUARD_LENGTH and _is_repeatable(item)
+        if nodes.measure_sql(value.sql) <= _MAX_GUARD_LENGTH and _is_repeatable(item)
     ]
     result = build_connective(node.kind.name, arguments)
     decided = build_constant(_DECIDING_CONSTANTS[node.kind], BOOL)

@@ -17,6 +17,7 @@ The SQL has generated aliases only. The client's text occurs in it only within q
 from typing import NamedTuple
 
 from crossfeed.serving.errors import limit_nesting
+from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.catalog import Volatility
 from crossfeed.serving.sql.analysis.conversion import AnalyzedQuery
 from crossfeed.serving.sql.emitter.context import TranslationContext
@@ -40,8 +41,11 @@ class Translation(NamedTuple):
 
 
 def translate_query(query: AnalyzedQuery, context: TranslationContext) -> Translation:
-    emitter = QueryEmitter(query.catalog, context)
+    return emit_statement(QueryEmitter(query.catalog, context), query.root)
+
+
+def emit_statement(emitter: QueryEmitter, root: tree.Query) -> Translation:
     with limit_nesting():
-        rows = emitter.emit_query(query.root)
+        rows = emitter.emit_query(root)
     sql = rows.format_select(format_text(value) if value.scale_sql else value.sql for value in rows.values)
-    return Translation(sql, query.root.types, emitter.get_volatility())
+    return Translation(sql, root.types, emitter.get_volatility())

@@ -10,6 +10,7 @@ from crossfeed.serving.scan.ranks import has_exact_rank
 from crossfeed.serving.sql.templates.integers import INTEGER_TYPES
 from crossfeed.serving.sql.templates.intervals import PART_PATTERNS, scale_interval
 from crossfeed.serving.sql.templates.numerics import (
+    cast_to_decimal,
     convert_to_numeric,
     divide_numerics,
     mark_aggregated,
@@ -18,6 +19,7 @@ from crossfeed.serving.sql.templates.numerics import (
     translate_product,
 )
 from crossfeed.serving.sql.templates.table import TemplateTable, build_error, format_sql
+from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call, SortItem
 from crossfeed.serving.sql.values.comparison import (
     build_equality_key,
@@ -74,7 +76,7 @@ def _translate_equivalent_aggregate(call: Call, *values: Expression) -> str:
 
 @TEMPLATES.register("sum(int2)", "sum(int4)", "regr_count(float8,float8)")
 def _translate_wider_aggregate(call: Call, *values: Expression) -> str:
-    return f"CAST({_translate_equivalent_aggregate(call, *values)} AS {get_duckdb_type(call.result_type)})"
+    return nodes.build_cast(_translate_equivalent_aggregate(call, *values), get_duckdb_type(call.result_type))
 
 
 @TEMPLATES.register("sum(float8)", "avg(float8)")
@@ -84,7 +86,7 @@ def _translate_double_sum(call: Call, value: Expression) -> str:
     error = build_error(f"{name} of a value beyond {limit} could overflow", "22003")
     is_too_large = f"isfinite(x) AND (x > {limit} OR x < -{limit})"
     summand = f"invoke(lambda x: CASE WHEN {is_too_large} THEN {error} ELSE x END, {value.sql})"
-    total = get_clauses(call).build_call(name, summand)
+    total = get_clauses(call).build_call(name, nodes.mark_operator(summand, "SUMMAND", value.sql))
     return _restore_zero_sign(call, value, total) if name == "sum" else total
 
 
@@ -95,13 +97,16 @@ def _translate_real_sum(call: Call, value: Expression) -> str:
 
 def _restore_zero_sign(call: Call, value: Expression, total: str) -> str:
     """DuckDB's sum starts at 0. PostgreSQL's starts at the first value, so it is -0 if all values are."""
-    is_negative = get_clauses(call).build_call("bool_and", f"signbit({value.sql})")
+    is_negative = get_clauses(call).build_call("bool_and", nodes.build_function("signbit", value.sql))
     return f"CASE WHEN {total} = 0 AND {is_negative} THEN -abs({total}) ELSE {total} END"
 
 
 def _check_finite(sql: str) -> str:
     """The two systems differ in whether infinite or huge inputs give NaN, infinity or an error."""
-    return format_sql(f"if(NOT isfinite({{0}}), {_NOT_FINITE_ERROR}, {{0}})", sql)
+    checked_sql = format_sql(f"if(NOT isfinite({{0}}), {_NOT_FINITE_ERROR}, {{0}})", sql)
+    return nodes.mark_operator(
+        checked_sql, "CHECK", sql, nodes.build_negation(nodes.build_function("isfinite", sql))
+    )
 
 
 @TEMPLATES.register(*(f"{name}({type_name})" for name in _VARIANCES for type_name in _FLOAT_TYPES))
@@ -134,9 +139,9 @@ def _translate_exact_sum(call: Call, value: Expression) -> Expression | None:
         return None if clauses.is_distinct else _build_text_sum(clauses, value.sql)
     sql = clauses.build_call("sum", value.sql)
     if not value.precision:
-        return build_decimal(f"CAST({sql} AS DECIMAL({MAX_PRECISION},0))", MAX_PRECISION, 0)
+        return cast_to_decimal(sql, MAX_PRECISION, 0)
     scale_sql = value.scale_sql and clauses.build_call(
-        "max", f"CASE WHEN {value.sql} IS NOT NULL THEN {value.scale_sql} END"
+        "max", nodes.build_choice([nodes.build_value_test(value.sql)], [value.scale_sql, "NULL"])
     )
     return build_decimal(sql, MAX_PRECISION, value.scale, scale_sql)
 
@@ -208,11 +213,14 @@ def _sum_squares(call: Call, value: Expression) -> Expression | None:
 
 def _sum_integer_squares(call: Call, integer_sql: str, base: int, digit_count: int) -> str:
     """Sum each product of two digits of `base` separately, and combine the sums as text numerics."""
-    quotients = [integer_sql, *(f"({integer_sql} // {base**index})" for index in range(1, digit_count))]
-    digits = [*(f"({sql} % {base})" for sql in quotients[:-1]), quotients[-1]]
+    quotients = [
+        integer_sql,
+        *(nodes.build_infix(integer_sql, "//", str(base**index)) for index in range(1, digit_count)),
+    ]
+    digits = [*(nodes.build_infix(sql, "%", str(base)) for sql in quotients[:-1]), quotients[-1]]
     terms = []
     for high, low in itertools.combinations_with_replacement(reversed(range(digit_count)), 2):
-        total = get_clauses(call).build_call("sum", f"{digits[high]} * {digits[low]}")
+        total = get_clauses(call).build_call("sum", nodes.build_infix(digits[high], "*", digits[low]))
         factor = base ** (high + low) * (1 if high == low else 2)
         terms.append(f"numeric_multiply(CAST({total} AS VARCHAR), '{factor}')")
     return functools.reduce("numeric_add({}, {})".format, terms)

@@ -54,6 +54,14 @@ _TOKEN = re.compile(
 )
 
 
+def reads_minutes(pattern: str) -> bool:
+    """Return whether the result of `to_char` for `pattern` may change within an hour."""
+    return any(
+        not token.lastgroup or (token["keyword"] or "").upper() in ("MI", "SS", "MS", "US", *_OTHER_KEYWORDS)
+        for token in _TOKEN.finditer(pattern)
+    )
+
+
 @TEMPLATES.register("to_char(timestamp,text)", "to_char(timestamptz,text)", constants=[1])
 def _translate_to_char(_: Call, value: Expression, format_value: Expression) -> str | None:
     parts, has_time = [], False

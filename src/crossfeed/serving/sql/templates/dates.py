@@ -11,6 +11,7 @@ from crossfeed.model.types import quote_literal
 from crossfeed.serving.sql.templates.floats import COMPARISONS
 from crossfeed.serving.sql.templates.intervals import DAY_MICROSECONDS, PART_PATTERNS, parse_interval
 from crossfeed.serving.sql.templates.table import TemplateTable, build_error, format_sql, get_constant
+from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.calls import Call
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, Expression, get_duckdb_type
 from crossfeed.serving.sql.values.time_zones import get_instant_pattern, get_local_time_pattern, is_utc
@@ -53,7 +54,8 @@ def _get_region_zones() -> dict[str, str]:
 
 
 def build_epoch_microseconds(moment_sql: str) -> str:
-    return format_sql(f"CASE WHEN isinf({{0}}) THEN {INFINITY_ERROR} ELSE epoch_us({{0}}) END", moment_sql)
+    sql = format_sql(f"CASE WHEN isinf({{0}}) THEN {INFINITY_ERROR} ELSE epoch_us({{0}}) END", moment_sql)
+    return nodes.mark_operator(sql, "epoch_us", moment_sql)  # The kernel accepts only finite values.
 
 
 @TEMPLATES.register(
@@ -105,7 +107,9 @@ def _translate_commuted_shift(call: Call, offset: Expression, moment: Expression
 @TEMPLATES.register("timestamp_mi(timestamp,timestamp)", "timestamptz_mi(timestamptz,timestamptz)")
 def _translate_difference(call: Call, left: Expression, right: Expression) -> Expression:
     """DuckDB's own difference counts calendar days, where PostgreSQL counts periods of 24 hours."""
-    microseconds = f"({build_epoch_microseconds(left.sql)} - {build_epoch_microseconds(right.sql)})"
+    microseconds = nodes.build_infix(
+        build_epoch_microseconds(left.sql), "-", build_epoch_microseconds(right.sql)
+    )
     pattern = f"(to_days({{0}} // {DAY_MICROSECONDS}) + to_microseconds({{0}} % {DAY_MICROSECONDS}))"
     return Expression(format_sql(pattern, microseconds), call.result_type, origin=Duration(microseconds))
 
@@ -141,12 +145,21 @@ def _build_conversion_patterns() -> dict[str, str]:
     patterns = {}
     for left, right in itertools.permutations(_MOMENT_TYPES, 2):
         patterns[f"{left}({right})"] = f"CAST({{0}} AS {NATIVE_TYPES[left]})"
-        common_type = NATIVE_TYPES[max(left, right)]
-        operands = ["{0}", "{1}"]
-        operands[left > right] = f"CAST({operands[left > right]} AS {common_type})"
-        for name, operator in COMPARISONS.items():
-            patterns[f"{left}_{name}_{right}({left},{right})"] = f"({operands[0]} {operator} {operands[1]})"
     return patterns
+
+
+@TEMPLATES.register(
+    *(
+        f"{left}_{name}_{right}({left},{right})"
+        for left, right in itertools.permutations(_MOMENT_TYPES, 2)
+        for name in COMPARISONS
+    )
+)
+def _translate_mixed_comparison(call: Call, *moments: Expression) -> str:
+    first_type, name, second_type = call.function.name.split("_")
+    operands, index = [moment.sql for moment in moments], first_type > second_type
+    operands[index] = f"CAST({operands[index]} AS {NATIVE_TYPES[max(first_type, second_type)]})"
+    return nodes.build_infix(operands[0], COMPARISONS[name], operands[1])
 
 
 TEMPLATES.add_patterns(_build_conversion_patterns())

@@ -3,13 +3,15 @@
 import itertools
 
 from crossfeed.serving.errors import SqlState
+from crossfeed.serving.scan.requests import Operator
 from crossfeed.serving.sql.templates.table import TemplateTable, build_error, format_sql
+from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.calls import Call
 from crossfeed.serving.sql.values.expression import Expression
 
-_OPERATORS = {"pl": "+", "mi": "-", "mul": "*", "div": "/"}
+_OPERATORS: dict[str, Operator] = {"pl": "+", "mi": "-", "mul": "*", "div": "/"}
 _INTEGER_ORIGIN = "integer"
-COMPARISONS = {"eq": "=", "ne": "<>", "lt": "<", "le": "<=", "gt": ">", "ge": ">="}
+COMPARISONS: dict[str, Operator] = {"eq": "=", "ne": "<>", "lt": "<", "le": "<=", "gt": ">", "ge": ">="}
 DIVISION_BY_ZERO = build_error("division by zero", SqlState.DIVISION_BY_ZERO)
 OUT_OF_RANGE = build_error("value out of range: overflow or underflow", SqlState.NUMERIC_VALUE_OUT_OF_RANGE)
 
@@ -35,8 +37,8 @@ def _build_operator_patterns() -> dict[str, str]:
         right = "CAST({1} AS DOUBLE)" if right_size < left_size else "{1}"
         for suffix, operator in _OPERATORS.items():
             patterns[prefix + suffix + parameters] = _build_arithmetic(left, operator, right)
-        for suffix, operator in COMPARISONS.items() if left_size != right_size else ():
-            patterns[prefix + suffix + parameters] = f"({left} {operator} {right})"
+        for suffix, comparison in COMPARISONS.items() if left_size != right_size else ():
+            patterns[prefix + suffix + parameters] = f"({left} {comparison} {right})"
     return patterns
 
 
@@ -97,18 +99,27 @@ TEMPLATES.add_patterns(
 
 @TEMPLATES.register("float8(int2)", "float8(int4)", "float8(int8)")
 def _translate_integer_cast(call: Call, value: Expression) -> Expression:
-    return Expression(f"CAST({value.sql} AS DOUBLE)", call.result_type, origin=_INTEGER_ORIGIN)
+    return Expression(nodes.build_cast(value.sql, "DOUBLE"), call.result_type, origin=_INTEGER_ORIGIN)
 
 
 @TEMPLATES.register(*(f"float8{suffix}(float8,float8)" for suffix in ("pl", "mi", "mul")))
 def _translate_double_arithmetic(call: Call, left: Expression, right: Expression) -> str:
-    """An operation that cannot underflow has the form that `planning.values` passes to the scan kernel."""
+    """The kernel accepts only operands whose result cannot overflow, so only underflow needs a check."""
     operator = _OPERATORS[call.function.name.removeprefix("float8")]
     if operator == "*" and not any(
         value.origin is _INTEGER_ORIGIN or abs(float(value.constant or 0)) > 0.5 for value in (left, right)
     ):
-        return format_sql(_build_arithmetic("{0}", operator, "{1}"), left.sql, right.sql)
-    return (
+        sql = format_sql(_build_arithmetic("{0}", operator, "{1}"), left.sql, right.sql)
+        product = nodes.build_infix(left.sql, "*", right.sql)
+        tests = [
+            nodes.build_infix(product, "=", "0"),
+            *(nodes.build_infix(item.sql, "<>", "0") for item in (left, right)),
+        ]
+        return nodes.mark_operator(
+            sql, "CHECK", product, nodes.build_junction("AND", tests), left.sql, right.sql
+        )
+    sql = (
         f"invoke(lambda x, y: CASE WHEN isinf(x {operator} y) AND isfinite(x) AND isfinite(y) "
         f"THEN {OUT_OF_RANGE} ELSE x {operator} y END, {left.sql}, {right.sql})"
     )
+    return nodes.mark_operator(sql, operator, left.sql, right.sql)

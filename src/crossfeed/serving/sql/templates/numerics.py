@@ -13,8 +13,10 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from crossfeed.model.exact.quotients import PART_DIGIT_COUNT, QUOTIENT_FUNCTION, SCALE_PLACE
+from crossfeed.serving.scan.requests import Operator
 from crossfeed.serving.sql.templates.floats import DIVISION_BY_ZERO, OUT_OF_RANGE
 from crossfeed.serving.sql.templates.table import TemplateTable, format_sql, get_constant
+from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.calls import Call
 from crossfeed.serving.sql.values.expression import (
     MAX_PRECISION,
@@ -35,6 +37,11 @@ _MAX_DOUBLE_PRECISION = 15
 _MIN_INTEGER_DIGIT_COUNT = 20
 _MAX_OPERATION_COUNT = 6
 _TOLERANCE = "1e-13"
+_ALIGNED_OPERATIONS: dict[str, tuple[str, Operator]] = {
+    "add": ("add", "+"),
+    "sub": ("subtract", "-"),
+    "mod": ("modulo", "%"),
+}
 
 
 class _Approximation(NamedTuple):
@@ -55,21 +62,27 @@ def _translate_integer_cast(_: Call, value: Expression) -> Expression:
     return convert_to_numeric(value)
 
 
+def cast_to_decimal(sql: str, precision: int, scale: int) -> Expression:
+    return build_decimal(nodes.build_cast(sql, f"DECIMAL({precision},{scale})"), precision, scale)
+
+
 def convert_to_numeric(value: Expression) -> Expression:
     """`value` is an integer or a `numeric`."""
     if precision := _INTEGER_PRECISIONS.get(value.type.name):
-        return build_decimal(f"CAST({value.sql} AS DECIMAL({precision},0))", precision, 0)
+        return cast_to_decimal(value.sql, precision, 0)
     return value
 
 
 def scale_integer(sql: str, scale: int) -> Expression:
     """Return `sql / 10 ** scale` for an integer of at most 18 digits."""
-    sql = f"CAST({sql} AS DECIMAL({_MAX_INT64_PRECISION},0))"
-    return build_decimal(f"({sql} * {10**-scale:.{scale}f})" if scale else sql, _MAX_INT64_PRECISION, scale)
+    sql = cast_to_decimal(sql, _MAX_INT64_PRECISION, 0).sql
+    if scale:
+        sql = nodes.build_infix(sql, "*", f"{10**-scale:.{scale}f}")
+    return build_decimal(sql, _MAX_INT64_PRECISION, scale)
 
 
 def call_exact_function(name: str, *operands: Expression) -> Expression:
-    return Expression(f"numeric_{name}({', '.join(map(format_text, operands))})", NUMERIC)
+    return Expression(nodes.build_exact_call(f"numeric_{name}", *map(format_text, operands)), NUMERIC)
 
 
 def _fit_precision(integer_digit_count: int, scale: int) -> int | None:
@@ -88,16 +101,14 @@ def _build_larger_scale(left: Expression, right: Expression) -> str | None:
     *(f"{name}(numeric,numeric)" for name in ("numeric_add", "numeric_sub", "numeric_mod", "mod"))
 )
 def _translate_aligned_operation(call: Call, left: Expression, right: Expression) -> Expression:
-    name, operator = {"add": ("add", "+"), "sub": ("subtract", "-"), "mod": ("modulo", "%")}[
-        call.function.name[-3:]
-    ]
+    name, operator = _ALIGNED_OPERATIONS[call.function.name[-3:]]
     if left.precision and right.precision:
         scale = max(left.scale, right.scale)
         digit_count = max(left.precision - left.scale, right.precision - right.scale) + (operator != "%")
         precision = _fit_precision(digit_count, scale)
         # DuckDB computes a remainder in doubles if no DECIMAL holds both operands.
         if precision and (operator != "%" or precision == digit_count + scale):
-            sql = f"({left.sql} {operator} {right.sql})"
+            sql = nodes.build_infix(left.sql, operator, right.sql)
             return build_decimal(sql, precision, scale, _build_larger_scale(left, right))
     return call_exact_function(name, left, right)
 
@@ -112,12 +123,12 @@ def translate_product(_: Call, left: Expression, right: Expression) -> Expressio
     left_sql, left_precision = left.sql, left.precision
     if max(left_precision, right.precision) <= _MAX_INT64_PRECISION < left_precision + right.precision:
         left_precision = _MAX_INT64_PRECISION + 1  # Otherwise DuckDB multiplies in 64 bits.
-        left_sql = f"CAST({left_sql} AS DECIMAL({left_precision},{left.scale}))"
+        left_sql = cast_to_decimal(left_sql, left_precision, left.scale).sql
     scale_sql = (
         left.scale_sql or right.scale_sql
     ) and f"({left.display_scale_sql} + {right.display_scale_sql})"
     precision = min(left_precision + right.precision, MAX_PRECISION)
-    return build_decimal(f"({left_sql} * {right.sql})", precision, scale, scale_sql)
+    return build_decimal(nodes.build_infix(left_sql, "*", right.sql), precision, scale, scale_sql)
 
 
 @TEMPLATES.register("numeric_div(numeric,numeric)")
@@ -155,13 +166,19 @@ def split_quotient(value: Expression) -> tuple[str, dict[int, str]] | None:
     assert right.precision
 
     def build_part(place: int) -> str:
-        return f"{QUOTIENT_FUNCTION}({left.sql}, {right.sql}, {place})"
+        pattern = f"{QUOTIENT_FUNCTION}({{0}}, {{1}}, {{2}})"
+        return nodes.build_operator("QUOTIENT", pattern, left.sql, right.sql, str(place))
 
     least_weight = -left.scale // 4 - (right.precision - right.scale - 1) // 4 - 1
     max_scale = max(16 - 4 * least_weight, left.scale, right.scale)
     places = range(max_scale, -value.origin.integer_digit_count, -PART_DIGIT_COUNT)
-    is_error = f"({right.sql} = 0) AND {left.sql} IS NOT NULL"
-    scale_sql = f"CASE WHEN {is_error} THEN {DIVISION_BY_ZERO} ELSE {build_part(SCALE_PLACE)} END"
+    is_error = nodes.build_infix(
+        nodes.build_infix(right.sql, "=", "0"), "AND", nodes.build_value_test(left.sql)
+    )
+    scale = build_part(SCALE_PLACE)
+    scale_sql = nodes.mark_operator(
+        f"CASE WHEN {is_error} THEN {DIVISION_BY_ZERO} ELSE {scale} END", "CHECK", scale, is_error
+    )
     return scale_sql, {place: build_part(place) for place in places}
 
 
@@ -210,7 +227,7 @@ def _translate_rounding(call: Call, value: Expression, scale: Expression) -> Exp
 def _round_numeric(mode: str, value: Expression, scale: int) -> Expression:
     """`mode` is the name of a rounding function in both systems, and `scale` is not negative."""
     scale_argument = f", {scale}" if mode in ("round", "trunc") else ""
-    sql = f"numeric_{mode}({format_text(value)}{scale_argument})"
+    sql = nodes.build_exact_call(f"numeric_{mode}", format_text(value), *[str(scale)] * bool(scale_argument))
     approximation = _get_approximation(value)
     if not approximation or not (precision := _fit_precision(approximation.integer_digit_count + 1, scale)):
         return Expression(sql, NUMERIC)
@@ -226,7 +243,7 @@ def _round_numeric(mode: str, value: Expression, scale: int) -> Expression:
         )
         approximate_sql = scale_integer(integer, scale).sql
         sql = f"coalesce(CAST({approximate_sql} AS {result_type}), CAST({sql} AS {result_type}))"
-    return build_decimal(f"CAST({sql} AS {result_type})", precision, scale)
+    return cast_to_decimal(sql, precision, scale)
 
 
 @TEMPLATES.register("numeric(numeric,int4)", constants=[1])
@@ -235,14 +252,14 @@ def _translate_type_modifier(_: Call, value: Expression, modifier: Expression) -
     if not (0 < precision <= MAX_PRECISION and scale <= precision):
         return None
     sql = _round_numeric("round", value, scale).sql
-    return build_decimal(f"CAST({sql} AS DECIMAL({precision},{scale}))", precision, scale)
+    return cast_to_decimal(sql, precision, scale)
 
 
 @TEMPLATES.register("int2(numeric)", "int4(numeric)", "int8(numeric)")
 def _translate_cast_to_integer(call: Call, value: Expression) -> str:
     is_integer = value.precision and not value.scale
     sql = value.sql if is_integer else _round_numeric("round", value, 0).sql
-    return f"CAST({sql} AS {get_duckdb_type(call.result_type)})"
+    return nodes.build_cast(sql, get_duckdb_type(call.result_type))
 
 
 @TEMPLATES.register("float8(numeric)")
@@ -251,12 +268,13 @@ def translate_cast_to_double(_: Call, value: Expression) -> str:
     if not value.precision or value.scale > _MAX_DOUBLE_PRECISION:
         return _parse_float(value, "DOUBLE")
     if value.precision <= _MAX_DOUBLE_PRECISION:
-        return f"CAST({value.sql} AS DOUBLE)"
-    return format_sql(
+        return nodes.build_cast(value.sql, "DOUBLE")
+    sql = format_sql(
         f"CASE WHEN abs({{0}}) < {10 ** (_MAX_DOUBLE_PRECISION - value.scale)} THEN CAST({{0}} AS DOUBLE) "
         "ELSE CAST(CAST({0} AS VARCHAR) AS DOUBLE) END",
         value.sql,
     )
+    return nodes.mark_operator(sql, "CAST", value.sql)  # The kernel converts only exact doubles.
 
 
 @TEMPLATES.register("float4(numeric)")

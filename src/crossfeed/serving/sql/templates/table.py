@@ -7,6 +7,7 @@ from typing import NamedTuple, TypeVar
 
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.errors import SqlState, encode_error
+from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.calls import Call
 from crossfeed.serving.sql.values.expression import Expression
 
@@ -14,7 +15,9 @@ Builder = Callable[..., Expression | str | None]
 """Takes a call and its arguments. Returns the value, or its SQL, or None to leave it to PostgreSQL."""
 
 _BuilderT = TypeVar("_BuilderT", bound=Builder)
-_COLUMN_OR_CONSTANT = re.compile(r"""[\w."]+|'[^']*'|CAST\('[^']*' AS \w+(\(\d+,\d+\))?\)""")
+_COLUMN_OR_CONSTANT = re.compile(
+    nodes.COLUMN_REFERENCE_PATTERN + r"""|[\w."]+|'[^']*'|CAST\('[^']*' AS \w+(\(\d+,\d+\))?\)"""
+)
 
 
 class Template(NamedTuple):

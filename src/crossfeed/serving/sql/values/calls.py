@@ -26,6 +26,23 @@ class SortItem(NamedTuple):
         return f"{build_sort_key(self.value)} {self.direction_sql}"
 
 
+class DuckDbAggregate(NamedTuple):
+    """A call of one of DuckDB's aggregates. A call in the query may need several."""
+
+    name: str
+    arguments: tuple[str, ...]
+    is_distinct: bool = False
+    order: tuple[SortItem, ...] = ()
+    filter_sql: str | None = None
+
+    @property
+    def sql(self) -> str:
+        sql = f"{self.name}({'DISTINCT ' if self.is_distinct else ''}{', '.join(self.arguments)}"
+        if self.order:
+            sql += f" ORDER BY {', '.join(item.sql for item in self.order)}"
+        return sql + (f") FILTER (WHERE {self.filter_sql})" if self.filter_sql else ")")
+
+
 @dataclass(frozen=True)
 class AggregateClauses:
     """The clauses of a call to an aggregate or a window function.
@@ -34,7 +51,7 @@ class AggregateClauses:
         order: ORDER BY within the call, or WITHIN GROUP if `is_ordered_set`. In that case the call's
             arguments are the direct ones only.
         window_sql: What follows OVER, with its parentheses.
-        add_column: Moves an aggregate call to the subquery that groups, and returns the reference to it.
+        add_aggregate: Moves an aggregate call to the subquery that groups, and returns the reference to it.
     """
 
     is_distinct: bool = False
@@ -42,18 +59,16 @@ class AggregateClauses:
     is_ordered_set: bool = False
     filter_sql: str | None = None
     window_sql: str | None = None
-    add_column: Callable[[str], str] | None = None
+    add_aggregate: Callable[[DuckDbAggregate], str] | None = None
 
     def build_call(self, name: str, *arguments: str, is_ordered: bool = False) -> str:
         """Return a call of DuckDB's function `name` with these clauses, and ORDER BY only if `is_ordered`.
 
         DISTINCT compares `arguments` as DuckDB does, so they must be equality keys.
         """
-        sql = f"{name}({'DISTINCT ' if self.is_distinct else ''}{', '.join(arguments)}"
-        if is_ordered and (order := [item.sql for item in self.order if not item.value.is_constant]):
-            sql += f" ORDER BY {', '.join(order)}"
-        sql += f") FILTER (WHERE {self.filter_sql})" if self.filter_sql else ")"
-        return self.add_column(sql) if self.add_column else f"{sql} OVER {self.window_sql}"
+        order = tuple(item for item in self.order if is_ordered and not item.value.is_constant)
+        call = DuckDbAggregate(name, arguments, self.is_distinct, order, self.filter_sql)
+        return self.add_aggregate(call) if self.add_aggregate else f"{call.sql} OVER {self.window_sql}"
 
 
 @dataclass(slots=True)

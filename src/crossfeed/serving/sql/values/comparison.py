@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.sql.analysis.catalog import EnumType
+from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.expression import (
     MAX_PRECISION,
     NATIVE_TYPES,
@@ -40,7 +41,7 @@ def widen_decimal(value: Expression, precision: int, scale: int) -> Expression:
         return value
     operand = value.sql if not value.is_constant else "NULL" if value.is_null else f"'{value.constant}'"
     scale_sql = value.scale_sql if value.scale == scale or value.is_null else value.display_scale_sql
-    sql = f"CAST({operand} AS DECIMAL({precision},{scale}))"
+    sql = nodes.build_cast(operand, f"DECIMAL({precision},{scale})")
     return Expression(sql, NUMERIC, precision, scale, scale_sql, value.is_constant, value.constant)
 
 
@@ -89,7 +90,7 @@ def build_equality_key(value: Expression) -> str:
 def build_sort_key(value: Expression) -> str:
     """Like `build_equality_key`, and the keys also have the order of the values."""
     if value.type is NUMERIC and not value.precision:
-        return f"numeric_sort_key({value.sql})"
+        return nodes.build_exact_call("numeric_sort_key", value.sql)
     if isinstance(value.type, EnumType):
         return f"list_position([{', '.join(map(quote_literal, value.type.labels))}], {value.sql})"
     return _build_key(value, build_sort_key)

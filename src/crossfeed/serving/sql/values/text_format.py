@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from crossfeed.model.types import quote_literal
+from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.expression import (
     MAX_PRECISION,
     Expression,
@@ -144,7 +145,7 @@ def _build_literal(text: str | None, pg_type: PgType) -> str:
 def _format_decimal(value: Expression) -> str:
     if value.is_constant:
         return _build_literal(value.constant, NUMERIC)
-    text = f"CAST({value.sql} AS VARCHAR)"
+    text = nodes.build_cast(value.sql, "VARCHAR")
     if value.precision == value.scale:  # DuckDB then omits the zero before the point.
         text = f"replace({text}, '.', '0.')"
     if value.scale_sql and value.scale:

@@ -1,0 +1,16 @@
+"""Switches for the shortcuts of the query path. None changes an answer."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Shortcuts:
+    """All are on in a gateway. Tests and benchmarks compare a gateway with one in which a switch is off.
+
+    journal/decisions/serving/typed-plan.md has the gain of each.
+
+    Attributes:
+        plans_typed_tree: Plans without printing and parsing the query, where `planning.rules` cover it.
+    """
+
+    plans_typed_tree: bool = True
