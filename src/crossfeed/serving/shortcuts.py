@@ -11,6 +11,8 @@ class Shortcuts:
 
     Attributes:
         plans_typed_tree: Plans without printing and parsing the query, where `planning.rules` cover it.
+        caches_shapes: Reuses the analysis of a query that differs only in the literals of WHERE.
     """
 
     plans_typed_tree: bool = True
+    caches_shapes: bool = True

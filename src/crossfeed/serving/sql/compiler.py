@@ -22,8 +22,8 @@ from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.planning.typed_planner import TypedPlan, plan_query
 from crossfeed.serving.sql import duckdb_dialect, status
 from crossfeed.serving.sql.access import QueryReferences, check_query
-from crossfeed.serving.sql.analysis.catalog import Volatility
-from crossfeed.serving.sql.analysis.conversion import AnalyzedQuery, convert_tree
+from crossfeed.serving.sql.analysis.catalog import Catalog, Volatility
+from crossfeed.serving.sql.analysis.conversion import convert_tree
 from crossfeed.serving.sql.commands import Query
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
 from crossfeed.serving.sql.emitter.translation import translate_query
@@ -33,7 +33,9 @@ from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.front_end import FrontEnd
 from crossfeed.serving.sql.postgres.relations import MAX_TABLE_COLUMN_COUNT, Relation
 from crossfeed.serving.sql.settings import SessionSettings
+from crossfeed.serving.sql.shape_cache import QueryShape, ShapeKey
 from crossfeed.serving.sql.templates.zoned_calls import has_instants
+from crossfeed.serving.sql.values.time_zones import ZoneRules, is_utc, load_rules
 from crossfeed.serving.store.instance import STATUS_SCHEMA
 from crossfeed.serving.store.view_state import SnapshotScope, ViewStates
 from crossfeed.serving.wire import pg_types
@@ -118,13 +120,66 @@ class QueryCompiler:
             for index, oid in enumerate(oids)
         ]
 
+    def compile_query(self, query: Query) -> DuckDbQuery | Analysis:
+        """Return the analysis of a query that PostgreSQL must run."""
+        if duckdb_query := self._bind_known_shape(query):
+            return duckdb_query
+        analysis = self.analyze_query(query)
+        return analysis if analysis and not analysis.relations else self.build_duckdb_query(query, analysis)
+
     def build_duckdb_query(self, query: Query, analysis: Analysis | None) -> DuckDbQuery:
         types = analysis.parameter_types if analysis else self.infer_parameter_types(query)
         texts = self._front_end.format_parameters(query.parameters, types)
         with self._hold_slot(query), self._cancellation.allow_interrupt(lambda: None):
-            return (
-                self._translate_query(analysis, texts) if analysis else self._check_query(query, texts, types)
-            )
+            if not analysis:
+                return self._check_query(query, texts, types)
+            shape = self._build_shape(query, analysis)
+            slot_texts = shape.read_slots(query.tokens, self._load_zone_rules()) if shape.slots else ()
+            assert slot_texts is not None
+            return self._translate_query(shape, texts + slot_texts)
+
+    def _bind_known_shape(self, query: Query) -> DuckDbQuery | None:
+        """Like `build_duckdb_query`, without an analysis. Return None unless an earlier one applies."""
+        if not (
+            self._can_share_shape(query) and (catalog := self._front_end.find_catalog(self._list_relations()))
+        ):
+            return None
+        if not (shape := self._build_shape_key(query, catalog).find_shape()):
+            return None
+        if (slot_texts := shape.read_slots(query.tokens, self._load_zone_rules())) is None:
+            return None
+        texts = self._front_end.format_parameters(query.parameters, shape.analysis.parameter_types)
+        with self._hold_slot(query), self._cancellation.allow_interrupt(lambda: None):
+            return self._translate_query(shape, texts + slot_texts)
+
+    def _can_share_shape(self, query: Query) -> bool:
+        return (
+            self._context.shortcuts.caches_shapes
+            and self._settings.dialect == "postgres"
+            and query.literal_settings in (None, self._settings.get_analysis_values())
+        )
+
+    def _build_shape_key(self, query: Query, catalog: Catalog) -> ShapeKey:
+        settings = self._settings.get_analysis_values().values()
+        scope = (catalog, self._login.user_name, query.parameters.type_oids, *settings)
+        return ShapeKey(self._context.translation_cache, scope, query.tokens)
+
+    def _build_shape(self, query: Query, analysis: Analysis) -> QueryShape:
+        cache = self._context.translation_cache
+        if shape := cache.get(analysis):
+            return shape
+        _refuse_session_functions(analysis)
+        tree = convert_tree(analysis.tree_text, analysis.sql, analysis.catalog)
+        # The analysis has another text if a word such as 'today' has been replaced by its value.
+        if self._can_share_shape(query) and analysis.sql == join_tokens(query.tokens):
+            key = self._build_shape_key(query, analysis.catalog)
+            return key.add_shape(analysis, tree, self._load_zone_rules())
+        cache.put(analysis, shape := QueryShape(analysis, tree), 2 * len(analysis.tree_text))
+        return shape
+
+    def _load_zone_rules(self) -> ZoneRules | None:
+        zone = self._settings.get_value("timezone")
+        return None if is_utc(zone) else load_rules(zone, self._front_end.fetch_rows)
 
     def _check_query(self, query: Query, texts: Sequence[str | None], types: Sequence[PgType]) -> DuckDbQuery:
         sql = duckdb_dialect.build_query_text(
@@ -155,6 +210,12 @@ class QueryCompiler:
         return self._context.translation_queue.hold_slot(self._cancellation) if is_large else nullcontext()
 
     def _run_analysis(self, query: Query) -> Analysis:
+        relations = self._list_relations()
+        with self._hold_slot(query):
+            sql, type_oids = join_tokens(query.tokens), query.parameters.type_oids
+            return self._front_end.analyze_query(relations, sql, type_oids, query.literal_settings)
+
+    def _list_relations(self) -> list[Relation]:
         relations = [Relation(STATUS_SCHEMA, *table) for table in self._catalog.status_columns.items()]
         # Views that are newer than a pinned snapshot stay declared, so that their OIDs do not change.
         columns = {
@@ -163,10 +224,7 @@ class QueryCompiler:
             for name, state in views.items()
             if state.table and self._login.can_read(name)
         }
-        relations += [Relation(VIEW_SCHEMA, name, columns[name]) for name in sorted(columns)]
-        with self._hold_slot(query):
-            sql, type_oids = join_tokens(query.tokens), query.parameters.type_oids
-            return self._front_end.analyze_query(relations, sql, type_oids, query.literal_settings)
+        return relations + [Relation(VIEW_SCHEMA, name, columns[name]) for name in sorted(columns)]
 
     def _analyze_with_views(self, query: Query) -> Analysis:
         """Analyze `query`, and give the reason why a view is not declared."""
@@ -204,15 +262,11 @@ class QueryCompiler:
         if not self._login.can_read(view_name):
             raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f"permission denied for view {view_name}")
 
-    def _translate_query(self, analysis: Analysis, parameters: tuple[str | None, ...]) -> DuckDbQuery:
-        """An analysis is specific to its user, settings and views, so it is a sufficient cache key."""
-        cache = self._context.translation_cache
-        if cached_query := cache.get((analysis, parameters)):
+    def _translate_query(self, shape: QueryShape, parameters: tuple[str | None, ...]) -> DuckDbQuery:
+        """A shape is specific to its user, settings and views, so it is a sufficient cache key."""
+        cache, analysis = self._context.translation_cache, shape.analysis
+        if cached_query := cache.get((shape, parameters)):
             return cached_query
-        if (tree := cache.get(analysis)) is None:
-            _refuse_session_functions(analysis)
-            tree = convert_tree(analysis.tree_text, analysis.sql, analysis.catalog)
-            cache.put(analysis, tree, 2 * len(analysis.tree_text))
         context = TranslationContext(
             {oid: Table(relation.sql_name, relation.columns) for oid, relation in analysis.relations.items()},
             self._front_end.fetch_rows,
@@ -221,12 +275,12 @@ class QueryCompiler:
             parameters,
         )
         plan = None
-        if typed_plan := self._get_typed_plan(analysis, tree, context):
+        if typed_plan := self._get_typed_plan(shape, context):
             plan, volatility = typed_plan.bind_condition(context)
             sql = "\0".join([analysis.sql, *filter(None, parameters)])
             translation = typed_plan.translation._replace(sql=sql, volatility=volatility)
         else:
-            translation = translate_query(tree, context)
+            translation = translate_query(shape.query, context)
         references = list_references(analysis)
         references.is_deterministic &= translation.volatility < Volatility.VOLATILE
         view_columns = [
@@ -237,22 +291,20 @@ class QueryCompiler:
             query = query._replace(text_zone=context.time_zone)
         if translation.volatility is Volatility.IMMUTABLE:
             texts = [query.sql, analysis.tree_text, *filter(None, parameters)]
-            cache.put((analysis, parameters), query, sum(map(len, texts)))
+            cache.put((shape, parameters), query, sum(map(len, texts)))
         return query
 
-    def _get_typed_plan(
-        self, analysis: Analysis, tree: AnalyzedQuery, context: TranslationContext
-    ) -> TypedPlan | None:
+    def _get_typed_plan(self, shape: QueryShape, context: TranslationContext) -> TypedPlan | None:
         """Return None if the text planner must plan the query."""
         if self._context.query_nodes or not self._context.shortcuts.plans_typed_tree:
             return None
-        cache = self._context.translation_cache
+        cache, analysis = self._context.translation_cache, shape.analysis
 
         def build_key(indexes: Sequence[int]) -> Hashable:
-            return TypedPlan, analysis, tuple((index, context.parameters[index]) for index in indexes)
+            return TypedPlan, shape, tuple((index, context.parameters[index]) for index in indexes)
 
         # Which parameters a plan depends on is known only after the first. None marks an uncovered query.
-        [indexes] = cache.get((TypedPlan, analysis)) or [()]
+        [indexes] = cache.get((TypedPlan, shape)) or [()]
         if indexes is None:
             return None
         if plan := cache.get(build_key(indexes)):
@@ -261,11 +313,11 @@ class QueryCompiler:
             oid: item.name for oid, item in analysis.relations.items() if item.schema == VIEW_SCHEMA
         }
         try:
-            plan = plan_query(tree, context, view_names)
+            plan = plan_query(shape.query, context, view_names)
         except NotCoveredError:
-            cache.put((TypedPlan, analysis), [None], 0)
+            cache.put((TypedPlan, shape), [None], 0)
             return None
-        cache.put((TypedPlan, analysis), [plan.parameter_indexes], 0)
+        cache.put((TypedPlan, shape), [plan.parameter_indexes], 0)
         if plan.translation.volatility is Volatility.IMMUTABLE:
             byte_count = len(analysis.tree_text) + 2 * len(plan.plan.sql)
             byte_count += sum(len(context.parameters[index] or "") for index in plan.parameter_indexes)

@@ -11,6 +11,7 @@ from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, SnapshotLostE
 from crossfeed.serving.sql.commands import Parameters, Query, build_query
 from crossfeed.serving.sql.compiler import QueryCompiler, list_references
 from crossfeed.serving.sql.execution import PLAN_COLUMN, ColumnsChangedError, QueryExecution
+from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.connection import ConnectionLostError
 from crossfeed.serving.sql.postgres.front_end import SET_CONFIG_REQUEST, FrontEnd
 from crossfeed.serving.sql.postgres.zone_dependence import depends_on_time_zone
@@ -96,18 +97,17 @@ class SnapshotReader:
         retry_deadline = 0.0 if self.transaction.is_pinned else time.monotonic() + UNAVAILABLE_TIMEOUT
         restart_deadline = time.monotonic() + UNAVAILABLE_TIMEOUT
         while True:
-            analysis = self._compiler.analyze_query(query)
-            if analysis and not analysis.relations:
-                return self._execution.open_postgres_result(query, analysis, row_format)
             try:
-                duckdb_query = self._compiler.build_duckdb_query(query, analysis)
+                compiled = self._compiler.compile_query(query)
             except ConnectionLostError:  # Translation reads PostgreSQL's catalog.
                 if time.monotonic() > restart_deadline:
                     raise
                 time.sleep(POLL_INTERVAL_SECONDS)
                 continue
+            if isinstance(compiled, Analysis):
+                return self._execution.open_postgres_result(query, compiled, row_format)
             try:
-                return self._execution.open_result(query.prefix, duckdb_query, row_format)
+                return self._execution.open_result(query.prefix, compiled, row_format)
             except ColumnsChangedError:
                 pass  # The snapshot is pinned now, so the next analysis has its columns.
             except SnapshotLostError:

@@ -24,9 +24,12 @@ class SizedCache(Generic[ValueT]):
                 self._entries.move_to_end(key)
             return entry[0] if entry else None
 
-    def put(self, key: Hashable, value: ValueT, byte_count: int) -> None:
+    def put(self, key: Hashable, value: ValueT, byte_count: int, replaces: bool = False) -> None:
+        """An existing entry stays, unless the new one `replaces` it."""
         entry = (value, byte_count + _ENTRY_OVERHEAD_BYTES)
         with self._lock:
+            if replaces and key in self._entries:
+                self._free_bytes += self._entries.pop(key)[1]
             if self._entries.setdefault(key, entry) is entry:
                 self._free_bytes -= entry[1]
             while self._free_bytes < 0:

@@ -109,9 +109,10 @@ class ScalarConverter(ABC):
         if node["constisnull"] == "true":
             return tree.Constant(pg_type, None)
         if (text := decode_datum(node["constvalue"], declared_type.name)) is not None:
-            return tree.Constant(pg_type, text)
+            return tree.Constant(pg_type, text, int(node["location"]))
         literal = find_string_literal(self._query_text, int(node["location"]))
-        return tree.ServerValue(pg_type, literal or raise_unsupported(f"this {pg_type.sql_name} constant"))
+        sql = literal or raise_unsupported(f"this {pg_type.sql_name} constant")
+        return tree.ServerValue(pg_type, sql, offset=int(node["location"]))
 
     def _convert_value_function(self, node: RawNode) -> Scalar:
         index, pg_type = int(node["op"]), self._get_type(node["type"])

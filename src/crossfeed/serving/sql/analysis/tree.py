@@ -22,7 +22,10 @@ class Scalar:
 
 @dataclass(eq=False, slots=True)
 class Constant(Scalar):
+    """`offset` is that of its literal among the bytes of the query's text, or -1."""
+
     text: str | None
+    offset: int = -1
 
 
 @dataclass(eq=False, slots=True)
@@ -36,6 +39,7 @@ class ServerValue(Scalar):
 
     sql: str
     is_stable: bool = False
+    offset: int = -1
 
 
 @dataclass(eq=False, slots=True)

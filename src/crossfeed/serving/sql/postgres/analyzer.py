@@ -14,7 +14,7 @@ import re
 import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -107,6 +107,12 @@ class Analyzer:
                 if time.monotonic() > deadline:
                     raise
                 time.sleep(POLL_INTERVAL_SECONDS)
+
+    def find_catalog(self, relations: Sequence[Relation]) -> Catalog | None:
+        """Return the catalog that an analysis in `relations` would have now. Each declaration has its own."""
+        with suppress(ConnectionLostError):
+            return self._declare_relations(relations).catalog
+        return None
 
     @contextmanager
     def borrow_connection(self, caller: Caller) -> Iterator[Connection]:

@@ -13,6 +13,7 @@ import pyarrow as pa
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sql.analysis.catalog import Catalog
 from crossfeed.serving.sql.analysis.node_text import are_trees_equal
 from crossfeed.serving.sql.commands import Parameters, Query
 from crossfeed.serving.sql.lexer import tokenize_sql
@@ -92,6 +93,9 @@ class FrontEnd:
             return analysis
         try_analysis = partial(self._try_analysis, caller, relations, type_oids=type_oids)
         return guard_documents(convert_computed_texts(analysis, try_analysis), try_analysis)
+
+    def find_catalog(self, relations: Sequence[Relation]) -> Catalog | None:
+        return self._analyzer.find_catalog(relations)
 
     def fetch_rows(self, sql: str) -> list[list[str | None]]:
         """Run a short query with all of the session's settings."""
