@@ -12,7 +12,9 @@ class Shortcuts:
     Attributes:
         plans_typed_tree: Plans without printing and parsing the query, where `planning.rules` cover it.
         caches_shapes: Reuses the analysis of a query that differs only in the literals of WHERE.
+        finishes_in_arrow: Computes the rest of a typed plan without DuckDB, if its scan returns few rows.
     """
 
     plans_typed_tree: bool = True
     caches_shapes: bool = True
+    finishes_in_arrow: bool = True

@@ -157,13 +157,29 @@ class QueryStep(NamedTuple):
     decision: Decision
 
 
+class Finish(msgspec.Struct, frozen=True, cache_hash=True):
+    """`SELECT outputs FROM scan WHERE condition ORDER BY order`, with a limit and an offset.
+
+    Its values read the columns of the plan's only scan, which have `column_names`.
+    """
+
+    column_names: tuple[str, ...]
+    condition: Value | None
+    order: tuple[SortValue, ...]
+    offset: int
+    limit: int | None
+    outputs: tuple[Value, ...]
+
+
 class QueryPlan(NamedTuple):
     """`sql` has the query's rows and types, but not its column names. It reads no view.
 
     `has_joins` and `has_semijoins` tell what DuckDB may plan. An anti join counts as a semijoin.
+    `finish` is `sql` as nodes, if it has that form.
     """
 
     steps: list[QueryStep]
     sql: str
     has_joins: bool
     has_semijoins: bool
+    finish: Finish | None = None

@@ -8,7 +8,7 @@ and finite doubles. After any failure, DuckDB runs the query.
 
 import functools
 import operator
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -17,8 +17,19 @@ import pyarrow.compute as pc
 from crossfeed.model.exact import EXACT_FUNCTIONS, load_function
 from crossfeed.model.types import get_arrow_type
 from crossfeed.serving.planning import syntax
+from crossfeed.serving.planning.array_functions import (
+    EVALUATION_ERRORS,
+    InexactError,
+    Operand,
+    SortKey,
+    cast_values,
+    divide_doubles,
+    normalize_type,
+    require,
+    require_finite_doubles,
+    sort_rows,
+)
 from crossfeed.serving.planning.syntax import Node
-from crossfeed.serving.wire.encoding import format_decimals
 
 MAX_ROW_COUNT = 20_000
 # A sum of `MAX_ROW_COUNT` such values has at most 38 digits. Arrow does not report an overflow.
@@ -37,19 +48,6 @@ _CAST_TYPES = {
 }
 
 
-class _UnsupportedError(Exception):
-    pass
-
-
-_Operand = Callable[[Mapping[str, pa.Array]], pa.Array]
-
-
-class _SortKey(NamedTuple):
-    operand: _Operand
-    is_descending: bool
-    has_nulls_first: bool
-
-
 class _Grouping(NamedTuple):
     """`aggregates` has a column and a function for each. The result has the name `column_function`."""
 
@@ -58,12 +56,12 @@ class _Grouping(NamedTuple):
 
     def merge_rows(self, columns: Mapping[str, pa.Array]) -> dict[str, pa.Array]:
         inputs = {name: columns[name] for name in [*self.keys, *(name for name, _ in self.aggregates)]}
-        _require(not any(pa.types.is_floating(values.type) for values in inputs.values()))
+        require(not any(pa.types.is_floating(values.type) for values in inputs.values()))
         sum_types = {}
         for name in (name for name, function in self.aggregates if function == "sum"):
-            _require(name not in self.keys and [column for column, _ in self.aggregates].count(name) == 1)
+            require(name not in self.keys and [column for column, _ in self.aggregates].count(name) == 1)
             scale = getattr(inputs[name].type, "scale", 0)
-            inputs[name] = _cast_values(inputs[name], pa.decimal128(_MAX_SUMMAND_PRECISION, scale))
+            inputs[name] = cast_values(inputs[name], pa.decimal128(_MAX_SUMMAND_PRECISION, scale))
             sum_types[f"{name}_sum"] = pa.decimal128(38, scale)
         groups = pa.table(inputs).group_by(self.keys, use_threads=False).aggregate(self.aggregates)
         results = {name: groups[name].combine_chunks() for name in groups.column_names}
@@ -75,8 +73,8 @@ class _Select(NamedTuple):
 
     positive_name: str | None
     grouping: _Grouping | None
-    outputs: Mapping[str, _Operand]
-    order: Sequence[_SortKey]
+    outputs: Mapping[str, Operand]
+    order: Sequence[SortKey]
     rows: slice
 
 
@@ -98,22 +96,22 @@ class Projection(NamedTuple):
 
     def evaluate(self, rows: pa.RecordBatch) -> list[pa.Array] | None:
         """Return the result's columns, or None if DuckDB must compute them."""
-        columns = {name: _normalize_type(rows[name]) for name in rows.schema.names}
+        columns = {name: normalize_type(rows[name]) for name in rows.schema.names}
         try:
             for select in self.selects:
                 if select.positive_name:
-                    _require(pa.types.is_signed_integer(columns[select.positive_name].type))
+                    require(pa.types.is_signed_integer(columns[select.positive_name].type))
                     mask = pc.greater(columns[select.positive_name], 0)
                     columns = {name: values.filter(mask) for name, values in columns.items()}
                 if select.grouping:
                     columns = select.grouping.merge_rows(columns)
                 if select.order:
-                    indexes = _sort_rows(columns, select.order)[select.rows]
+                    indexes = sort_rows(columns, select.order)[select.rows]
                     columns = {name: values.take(indexes) for name, values in columns.items()}
                 else:
                     columns = {name: values[select.rows] for name, values in columns.items()}
                 columns = {name: operand(columns) for name, operand in select.outputs.items()}
-        except (_UnsupportedError, KeyError, ValueError, pa.ArrowNotImplementedError):
+        except EVALUATION_ERRORS:
             return None
         return list(columns.values())
 
@@ -123,30 +121,30 @@ def match_projection(sql: str) -> Projection | None:
     try:
         query = syntax.parse_query(sql)
         return _match_select(query, [str(index) for index in range(len(query.get("select_list", ())))])
-    except _UnsupportedError:
+    except InexactError:
         return None
 
 
 def _match_select(query: Node, names: Sequence[str]) -> Projection:
-    _require(query["type"] == "SELECT_NODE" and syntax.list_fields(query) <= _SELECT_FIELDS)
-    _require(query["aggregate_handling"] == "STANDARD_HANDLING" and not query["cte_map"]["map"])
+    require(query["type"] == "SELECT_NODE" and syntax.list_fields(query) <= _SELECT_FIELDS)
+    require(query["aggregate_handling"] == "STANDARD_HANDLING" and not query["cte_map"]["map"])
     table = query["from_table"]
-    _require(syntax.list_fields(table) <= _TABLE_FIELDS)
+    require(syntax.list_fields(table) <= _TABLE_FIELDS)
     if table["type"] == "SUBQUERY":
         source = _match_select(table["subquery"]["node"], table["column_name_alias"])
     else:
-        _require(table.get("schema_name") == "temp" and not table["column_name_alias"])
+        require(table.get("schema_name") == "temp" and not table["column_name_alias"])
         source = Projection(table["table_name"], [])
-    order: list[_SortKey] = []
+    order: list[SortKey] = []
     rows = slice(None)
     for modifier in query["modifiers"]:
         if modifier["type"] == "ORDER_MODIFIER":
             # A bare name there may be the alias of an output.
-            _require(
+            require(
                 all(len(syntax.get_column_path(node)) != 1 for node in syntax.walk_tree(modifier["orders"]))
             )
             order = [
-                _SortKey(
+                SortKey(
                     _match_operand(item["expression"], table["alias"]),
                     item["type"] == "DESCENDING",
                     item["null_order"] == "NULLS FIRST",
@@ -154,12 +152,12 @@ def _match_select(query: Node, names: Sequence[str]) -> Projection:
                 for item in modifier["orders"]
             ]
         else:
-            _require(modifier.get("limit_type") == "ROW_COUNT")
+            require(modifier.get("limit_type") == "ROW_COUNT")
             offset = _match_count(modifier["offset"]) if modifier.get("offset") else 0
             rows = slice(offset, offset + _match_count(modifier.get("limit")))
     operands = [_match_operand(item, table["alias"]) for item in query["select_list"]]
     names = names or [item["alias"] for item in query["select_list"]]
-    _require(len(set(names)) == len(operands))
+    require(len(set(names)) == len(operands))
     select = _Select(
         _match_condition(query), _match_grouping(query), dict(zip(names, operands, strict=True)), order, rows
     )
@@ -169,14 +167,14 @@ def _match_select(query: Node, names: Sequence[str]) -> Projection:
 def _match_condition(query: Node) -> str | None:
     if not (condition := query.get("where_clause")):
         return None
-    _require(condition["type"] == "COMPARE_GREATERTHAN" and _match_count(condition["right"]) == 0)
+    require(condition["type"] == "COMPARE_GREATERTHAN" and _match_count(condition["right"]) == 0)
     return _match_column(condition["left"], query["from_table"]["alias"])
 
 
 def _match_grouping(query: Node) -> _Grouping | None:
     alias = query["from_table"]["alias"]
     keys = [_match_column(node, alias) for node in query["group_expressions"]]
-    _require(query["group_sets"] == ([list(range(len(keys)))] if keys else []))
+    require(query["group_sets"] == ([list(range(len(keys)))] if keys else []))
     nodes = syntax.walk_tree([query["select_list"], query["modifiers"]])
     aggregates = sorted({aggregate for node in nodes if (aggregate := _match_aggregate(node, alias))})
     return _Grouping(keys, aggregates) if keys or aggregates else None
@@ -185,109 +183,52 @@ def _match_grouping(query: Node) -> _Grouping | None:
 def _match_aggregate(node: Node, table_alias: str) -> tuple[str, str] | None:
     if (name := syntax.get_function_name(node)) not in ("sum", "min", "max"):
         return None
-    _require(
+    require(
         len(node["arguments"]) == 1 and not syntax.list_fields(node) & {"distinct", "filter", "export_state"}
     )
     return _match_column(node["arguments"][0]["expression"], table_alias), str(name)
 
 
 def _match_column(node: Node, table_alias: str) -> str:
-    _require(node["class"] == "COLUMN_REF" and node["column_names"][:-1] in ([], [table_alias]))
+    require(node["class"] == "COLUMN_REF" and node["column_names"][:-1] in ([], [table_alias]))
     return str(node["column_names"][-1])
 
 
-def _match_operand(node: Node, table_alias: str) -> _Operand:
+def _match_operand(node: Node, table_alias: str) -> Operand:
     if node["class"] == "CAST":
         name, children = node["type_expr"]["type_name"], node["type_expr"]["children"]
-        _require(name in _CAST_TYPES and len(children) == (2 if name == "DECIMAL" else 0))
+        require(name in _CAST_TYPES and len(children) == (2 if name == "DECIMAL" else 0))
         sql_type = "DECIMAL({},{})".format(*map(_match_count, children)) if children else name
         arrow_type = get_arrow_type("DECIMAL(38,0)" if name == "HUGEINT" else sql_type)
         operand = _match_operand(node["child"], table_alias)
-        return lambda columns: _cast_values(operand(columns), arrow_type)
+        return lambda columns: cast_values(operand(columns), arrow_type)
     if (name := syntax.get_function_name(node)) in EXACT_FUNCTIONS:
         function, types = load_function(name), list(map(get_arrow_type, EXACT_FUNCTIONS[name][2]))
         operands = [_match_operand(item["expression"], table_alias) for item in node["arguments"]]
-        return lambda columns: function(*map(_cast_values, (operand(columns) for operand in operands), types))
+        return lambda columns: function(*map(cast_values, (operand(columns) for operand in operands), types))
     match name, [item["expression"] for item in node.get("arguments", ())]:
         case "/", [dividend, divisor]:
             left, right = _match_operand(dividend, table_alias), _match_operand(divisor, table_alias)
-            return lambda columns: _divide_doubles(left(columns), right(columns))
+            return lambda columns: divide_doubles(left(columns), right(columns))
         case "if", [{"type": "OPERATOR_NOT", "children": [test]}, _, value]:
-            _require(
+            require(
                 syntax.get_function_name(test) == "isfinite" and test["arguments"][0]["expression"] == value
             )
             operand = _match_operand(value, table_alias)
-            return lambda columns: _require_finite_doubles(operand(columns))
+            return lambda columns: require_finite_doubles(operand(columns))
     if node["class"] == "CONSTANT":
         constant = pa.scalar(_match_count(node), pa.int32())
         return lambda columns: pa.repeat(constant, len(next(iter(columns.values()))))
     if node["type"] == "OPERATOR_COALESCE":
-        _require(len(node["children"]) == 2 and _match_count(node["children"][1]) == 0)
-        _require(syntax.get_function_name(node["children"][0]) == "sum")
+        require(len(node["children"]) == 2 and _match_count(node["children"][1]) == 0)
+        require(syntax.get_function_name(node["children"][0]) == "sum")
         total = _match_operand(node["children"][0], table_alias)
         return lambda columns: total(columns).fill_null(0)
     aggregate = _match_aggregate(node, table_alias)
     return operator.itemgetter("_".join(aggregate) if aggregate else _match_column(node, table_alias))
 
 
-def _require_finite_doubles(values: pa.Array) -> pa.Array:
-    _require(pa.types.is_float64(values.type) and not pc.is_finite(values).false_count)
-    return values
-
-
-def _divide_doubles(dividends: pa.Array, counts: pa.Array) -> pa.Array:
-    _require(pa.types.is_integer(counts.type))
-    return _require_finite_doubles(pc.divide(_require_finite_doubles(dividends), counts.cast(pa.float64())))
-
-
-def _cast_values(values: pa.Array, arrow_type: pa.DataType) -> pa.Array:
-    if values.type == arrow_type:
-        return values
-    if pa.types.is_large_string(values.type) and pa.types.is_decimal(arrow_type):
-        _require((pc.max(pc.binary_length(values)).as_py() or 0) + arrow_type.scale <= 38)  # No overflow.
-        return values.cast(arrow_type)
-    _require(_is_exact_number(values.type))
-    if pa.types.is_integer(values.type):  # Arrow requires room for every value of the type.
-        values = values.cast(pa.decimal128(20, 0))
-    if pa.types.is_large_string(arrow_type):
-        texts = format_decimals(values)
-        _require(texts is not None and values.type.scale < values.type.precision)  # DuckDB omits the zero.
-        return texts
-    _require(_is_exact_number(arrow_type))
-    return values.cast(arrow_type)
-
-
 def _match_count(node: Node | None) -> int:
     if (count := syntax.find_integer(node)) is None or not 0 <= count < 2**31:
-        raise _UnsupportedError
+        raise InexactError
     return count
-
-
-def _sort_rows(columns: Mapping[str, pa.Array], order: Sequence[_SortKey]) -> pa.Array:
-    keys = []
-    for operand, is_descending, has_nulls_first in order:
-        values = operand(columns)
-        if pa.types.is_floating(values.type):  # Arrow sorts NaN with the NULLs.
-            _require_finite_doubles(values)
-        if has_nulls_first and values.null_count:
-            keys.append((values.is_valid(), "ascending"))
-        keys.append((values, "descending" if is_descending else "ascending"))
-    batch = pa.record_batch({str(index): values for index, (values, _) in enumerate(keys)})
-    return pc.sort_indices(batch, [(str(index), direction) for index, (_, direction) in enumerate(keys)])
-
-
-def _normalize_type(values: pa.Array) -> pa.Array:
-    if pa.types.is_string(values.type):
-        return values.cast(pa.large_string())
-    if pa.types.is_decimal64(values.type):
-        return values.cast(pa.decimal128(values.type.precision, values.type.scale))
-    return values.dictionary_decode() if pa.types.is_dictionary(values.type) else values
-
-
-def _is_exact_number(arrow_type: pa.DataType) -> bool:
-    return bool(pa.types.is_integer(arrow_type) or pa.types.is_decimal(arrow_type))
-
-
-def _require(condition: bool) -> None:
-    if not condition:
-        raise _UnsupportedError

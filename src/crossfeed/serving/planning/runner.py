@@ -113,21 +113,8 @@ class PlanRunner(ABC):
             return None
         if projection.is_grouped and not isinstance(rows, pa.Table):  # Such a stream is rarely short.
             return None
-        batches, row_count, byte_count = [], 0, 0
-        for batch in rows.to_batches() if isinstance(rows, pa.Table) else rows.read_batches():
-            limit = projection.max_row_count
-            batches.append(batch if limit is None else batch[: limit - row_count])
-            row_count, byte_count = (
-                row_count + batches[-1].num_rows,
-                byte_count + batch.get_total_buffer_size(),
-            )
-            if row_count > MAX_ROW_COUNT or byte_count > _MAX_TABLE_BYTES:
-                return None
-            if row_count == limit:
-                break
-        return projection.evaluate(
-            pa.concat_batches(batches or [pa.RecordBatch.from_pylist([], rows.schema)])
-        )
+        batch = read_small_result(rows, projection.max_row_count)
+        return None if batch is None else projection.evaluate(batch)
 
     def register_tables(self) -> None:
         while self._unregistered_tables:
@@ -244,6 +231,21 @@ class PlanRunner(ABC):
             for index, column in enumerate(columns)
         ]
         return f"SELECT {', '.join(outputs)} FROM {table_name} r"
+
+
+def read_small_result(rows: Any, limit: int | None) -> pa.RecordBatch | None:
+    """Return the first `limit` rows of a step's table or stream, unless they are too many for Arrow."""
+    batches, row_count, byte_count = [], 0, 0
+    for batch in rows.to_batches() if isinstance(rows, pa.Table) else rows.read_batches():
+        batches.append(batch if limit is None else batch[: limit - row_count])
+        row_count, byte_count = row_count + batches[-1].num_rows, byte_count + batch.get_total_buffer_size()
+        if row_count > MAX_ROW_COUNT or byte_count > _MAX_TABLE_BYTES:
+            return None
+        if row_count == limit:
+            break
+    if len(batches) == 1:
+        return batches[0]
+    return pa.concat_batches(batches or [pa.RecordBatch.from_pylist([], rows.schema)])
 
 
 class _CountedSource(ArrowStreamSource):

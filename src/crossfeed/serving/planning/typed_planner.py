@@ -16,6 +16,7 @@ from crossfeed.serving.planning.lowering import NodeEmitter
 from crossfeed.serving.planning.plan import (
     PLACEHOLDER_PREFIX,
     AggregateCall,
+    Finish,
     QueryPlan,
     QueryStep,
     ScanRequest,
@@ -28,14 +29,13 @@ from crossfeed.serving.sql.analysis.conversion import AnalyzedQuery
 from crossfeed.serving.sql.analysis.traversal import is_row_function, walk_tree
 from crossfeed.serving.sql.emitter.context import TranslationContext
 from crossfeed.serving.sql.emitter.rows import Grouping, Rows
-from crossfeed.serving.sql.emitter.translation import Translation, emit_statement
+from crossfeed.serving.sql.emitter.translation import Translation, emit_statement, format_output
 from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.calls import DuckDbAggregate, SortItem
 from crossfeed.serving.sql.values.comparison import build_sort_key
 from crossfeed.serving.sql.values.expression import Expression
 
 _PLACEHOLDER = f"{PLACEHOLDER_PREFIX}0"
-_MAX_PUSHED_LIMIT = 10**9
 _MAX_PLANNED_LENGTH = 2**20
 
 
@@ -74,6 +74,7 @@ def plan_query(query: AnalyzedQuery, context: TranslationContext, view_names: di
         emitter = _ScanEmitter(query.catalog, context, table, view_names[table.oid])
         with nodes.activate_table(emitter.nodes):
             translation = emit_statement(emitter, root)
+            finish = emitter.build_finish(root)
         if not emitter.request or emitter.nodes.measure_sql(translation.sql) > _MAX_PLANNED_LENGTH:
             raise NotCoveredError("a constant excludes the scan, or the query is very long")
         translation = translation._replace(sql=emitter.nodes.format_sql(translation.sql))
@@ -83,7 +84,11 @@ def plan_query(query: AnalyzedQuery, context: TranslationContext, view_names: di
         isinstance(part, tree.Join) or (isinstance(part, tree.Select) and part.sources[1:]) for part in parts
     )
     plan = QueryPlan(
-        [QueryStep(_PLACEHOLDER, emitter.request, ("scan", 0))], translation.sql, has_joins, has_semijoins
+        [QueryStep(_PLACEHOLDER, emitter.request, ("scan", 0))],
+        translation.sql,
+        has_joins,
+        has_semijoins,
+        finish,
     )
     return TypedPlan(translation, plan, table, query.catalog, tuple(sorted(emitter.parameter_indexes)))
 
@@ -105,6 +110,29 @@ class _ScanEmitter(NodeEmitter):
         self._table = table
         self._view_name = view_name
         self._group_alias: str | None = None
+        self._column_names: list[str] = []
+
+    def build_finish(self, root: tree.Query) -> Finish | None:
+        """Return the rest of the emitted query `root`, if it reads only the scan and combines no rows."""
+        if not (isinstance(root, tree.Select) and get_scanned_table(root) and self._column_names):
+            return None
+        if root.distinct_keys or root.window_calls or root.has_ties or self._unnest_count:
+            return None
+        if self._volatile_call_count or not (window := self._find_row_window(root)):
+            return None
+        alias, values = root.group_alias or self._table.alias, self._emitted_values
+        order = [SortItem(values[key.value], *key[1:]) for key in root.order]
+        try:
+            return Finish(
+                tuple(self._column_names),
+                self.nodes.build_value(values[root.having].sql, alias) if root.having else None,
+                self._lower_order(order, alias),
+                window.start,
+                None if window.stop is None else window.stop - window.start,
+                tuple(self.nodes.build_value(format_output(values[node]), alias) for node in root.outputs),
+            )
+        except nodes.ForeignColumnError:  # An output has a subquery.
+            return None
 
     def _emit_select(self, select: tree.Select) -> Rows:
         if get_scanned_table(select):
@@ -136,7 +164,7 @@ class _ScanEmitter(NodeEmitter):
 
     def _format_rows(self) -> str:
         alias = self._table.alias
-        names = sorted(self._table_columns.get(alias, ()))
+        self._column_names = names = sorted(self._table_columns.get(alias, ()))
         self.request = ScanRequest(self._view_name, (), tuple(InputColumn(0, name) for name in names))
         return self._add_hidden_columns(alias, _format_placeholder(alias, names))
 
@@ -148,8 +176,8 @@ class _ScanEmitter(NodeEmitter):
         keys = tuple(self.nodes.build_value(sql, self._table.alias) for sql in grouping.keys)
         calls = tuple(map(self._lower_aggregate, grouping.aggregates.values()))
         self.request = ScanRequest(self._view_name, (), keys, "groups", calls)
-        names = [grouping.names_by_sql[sql] for sql in (*grouping.keys, *grouping.aggregates)]
-        return _format_placeholder(grouping.alias, names)
+        self._column_names = [grouping.names_by_sql[sql] for sql in (*grouping.keys, *grouping.aggregates)]
+        return _format_placeholder(grouping.alias, self._column_names)
 
     def _apply_modifiers(
         self,
@@ -163,18 +191,18 @@ class _ScanEmitter(NodeEmitter):
         # Each copy of a repeated subquery must keep the same rows among ties.
         if table and table.scan and table.scan.output == "top rows" and not self._is_in_repeated_subquery:
             items = [SortItem(rows.values[scalars.index(key.value)], *key[1:]) for key in select.order]
-            if (window := self._find_row_window(select)) and window.stop <= _MAX_PUSHED_LIMIT:
+            if (window := self._find_row_window(select)) and window.stop is not None:
                 assert self.request
                 order = self._lower_order(items, table.alias)
                 self.request = msgspec.structs.replace(self.request, order=order, limit=window.stop)
         return super()._apply_modifiers(select, scalars, rows, breaks_ties, inputs)
 
     def _find_row_window(self, select: tree.Select) -> slice | None:
-        """Return the rows that OFFSET and LIMIT keep, if both are valid constants."""
+        """Return the rows that OFFSET and LIMIT keep, if each is absent or a valid constant."""
         limit, offset = (self._emit_row_count(node) for node in (select.limit, select.offset))
-        if not (limit and limit.isdecimal() and (offset or "0").isdecimal()):
+        if not all(text.isdecimal() and int(text) < 2**31 for text in (limit, offset) if text):
             return None
-        return slice(int(offset or 0), int(offset or 0) + int(limit))
+        return slice(int(offset or 0), int(offset or 0) + int(limit) if limit else None)
 
     def _lower_aggregate(self, call: DuckDbAggregate) -> AggregateCall:
         alias, counts_rows = self._table.alias, call.arguments == ("*",)

@@ -7,9 +7,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from crossfeed.model.deltas import get_data_name
+from crossfeed.model.plan import InputColumn
 from crossfeed.model.types import get_carried_type
 from crossfeed.serving.planning.plan import AggregateCall, format_value
-from crossfeed.serving.planning.values import build_choice
+from crossfeed.serving.planning.values import build_choice, escape_braces
 from crossfeed.serving.scan.guards import split_guards
 from crossfeed.serving.scan.operands import UnsupportedError, get_exact_limits
 from crossfeed.serving.scan.ranks import has_exact_rank
@@ -21,27 +23,29 @@ _FRACTION = re.compile(r"(?:CAST\(')?(0?\.\d+|[01](?:\.0*)?)(?:' AS DOUBLE\))?")
 
 
 class AggregateLowering:
-    """Collects the kernel's `aggregates`, whose results are the columns of `r` from `first_index` on."""
+    """Collects the kernel's `aggregates`, whose results are the scan's columns from `first_index` on."""
 
     def __init__(self, scan: Scan, binder: ViewBinder, first_index: int, returns_summaries: bool) -> None:
         self._returns_summaries = returns_summaries
-        self.aggregates: dict[Aggregate, str] = {}
+        self.aggregates: dict[Aggregate, Value] = {}
         self._guards: list[Aggregate] = []
         self._scan = scan
         self._binder = binder
         self._first_index = first_index
 
-    def add_aggregate(self, aggregate: Aggregate) -> str:
+    def add_aggregate(self, aggregate: Aggregate) -> Value:
         if self._returns_summaries and aggregate.function in (
             "count_distinct",
             "quantile_cont",
             "quantile_disc",
         ):
             aggregate = replace(aggregate, is_summarized=True)
-        return self.aggregates.setdefault(aggregate, f"r.c{self._first_index + len(self.aggregates)}")
+        return self.aggregates.setdefault(
+            aggregate, build_result_column(self._first_index + len(self.aggregates))
+        )
 
-    def lower_call(self, call: AggregateCall) -> str:
-        """Return SQL for the result of `call`, in its type. Raises UnsupportedError."""
+    def lower_call(self, call: AggregateCall) -> Value:
+        """Return the result of `call`, in its type. Raises UnsupportedError."""
         if call.order or call.exports_state or (call.is_distinct and call.name != "count"):
             raise UnsupportedError
         call = replace(call, arguments=tuple(map(self._remove_guards, call.arguments)))
@@ -72,15 +76,16 @@ class AggregateLowering:
                 return (
                     total
                     if sql_type.startswith(("DECIMAL", "DOUBLE", "FLOAT"))
-                    else f"CAST({total} AS HUGEINT)"
+                    else build_cast(total, "HUGEINT")
                 )
             case "avg":
                 total = self.add_aggregate(Aggregate("sum", argument))
-                return f"CAST({total} AS DOUBLE) / {self.add_aggregate(Aggregate('count', argument))}"
+                count = self.add_aggregate(Aggregate("count", argument))
+                return Call("({0} / {1})", (build_cast(total, "DOUBLE"), count), "/")
             case "median":
                 lower = self.add_aggregate(Aggregate("quantile_lower", argument))
                 upper = self.add_aggregate(Aggregate("quantile_upper", argument))
-                return f"list_aggregate([{lower}, {upper}], 'median')"
+                return Call("list_aggregate([{0}, {1}], 'median')", (lower, upper))
         raise UnsupportedError
 
     def check_guards(self, groups: pa.Table) -> None:
@@ -98,7 +103,7 @@ class AggregateLowering:
             self.add_aggregate(self._guards[-1])
         return unguarded
 
-    def _count_rows(self, call: AggregateCall) -> str:
+    def _count_rows(self, call: AggregateCall) -> Value:
         counted = call.arguments[0] if call.arguments else None
         has_no_words = counted and not self._scan.plan.compiler.find_operand(self._binder.bind_value(counted))
         if condition := call.filter or (Call("true") if has_no_words else None):
@@ -107,6 +112,14 @@ class AggregateLowering:
                 condition = Call("({0} AND {1})", (condition, has_value), "AND")
             counted = _apply_filter(Call("true"), condition, "BOOLEAN")
         return self.add_aggregate(Aggregate("count", counted and self._binder.bind_value(counted)))
+
+
+def build_result_column(index: int) -> InputColumn:
+    return InputColumn(0, get_data_name(index))
+
+
+def build_cast(value: Value, sql_type: str) -> Call:
+    return Call(f"CAST({{0}} AS {escape_braces(sql_type)})", (value,), "CAST", sql_type=sql_type)
 
 
 def parse_quantile(call: AggregateCall) -> Aggregate:

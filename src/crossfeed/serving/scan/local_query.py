@@ -10,13 +10,14 @@ import pyarrow as pa
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.types import get_carried_type
 from crossfeed.serving.errors import SqlError, translate_query_errors
-from crossfeed.serving.planning.plan import JoinedRows, JoinRequest, ScanRequest
-from crossfeed.serving.planning.runner import PlanRunner
+from crossfeed.serving.planning.finishing import compile_finish, evaluate_values
+from crossfeed.serving.planning.plan import Finish, JoinedRows, JoinRequest, ScanRequest, format_value
+from crossfeed.serving.planning.runner import PlanRunner, read_small_result
 from crossfeed.serving.scan.joins import JoinReducer
-from crossfeed.serving.scan.kernel_aggregates import AggregateLowering
+from crossfeed.serving.scan.kernel_aggregates import AggregateLowering, build_cast, build_result_column
 from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.plan import ScanContext
-from crossfeed.serving.scan.requests import Aggregate, TopRows, Value
+from crossfeed.serving.scan.requests import Aggregate, Call, TopRows, Value
 from crossfeed.serving.scan.rows import RowStream
 from crossfeed.serving.scan.view_scan import ViewScan
 from crossfeed.serving.sql.functions import FunctionClasses
@@ -56,6 +57,7 @@ class LocalQuery(PlanRunner):
         self._open_scan = open_scan
         self._streams: list[RowStream] = []
         self._reducer = JoinReducer(self._open_scan)
+        self._direct_result: tuple[pa.Table | RowStream, list[Value]] | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -67,6 +69,16 @@ class LocalQuery(PlanRunner):
             if stream.error and isinstance(error, Exception):
                 with translate_query_errors():
                     raise stream.error
+
+    def finish_rows(self, finish: Finish) -> list[pa.Array] | None:
+        """Return the result columns of the prepared plan, if its scan's rows are few and need no DuckDB."""
+        if not (self._direct_result and (finisher := compile_finish(finish))):
+            return None
+        rows, outputs = self._direct_result
+        if (batch := read_small_result(rows, finisher.max_row_count)) is None:
+            return None
+        arrays = evaluate_values(outputs, batch)
+        return arrays and finisher.evaluate_rows(dict(zip(finish.column_names, arrays, strict=True)))
 
     def _reduce_tables(self, request: JoinRequest) -> None:
         self._reducer.reduce_tables(request)
@@ -93,18 +105,19 @@ class LocalQuery(PlanRunner):
         keys = list(map(scan.binder.bind_value, request.values))
         lowering = AggregateLowering(scan, scan.binder, len(keys), self.returns_summaries)
         try:
-            outputs = [
-                _restore_type(f"r.c{index}", scan.get_compiled_type(key)) for index, key in enumerate(keys)
-            ]
+            outputs = [_restore_type(index, scan.get_compiled_type(key)) for index, key in enumerate(keys)]
             outputs += map(lowering.lower_call, request.aggregates)
         except UnsupportedError:
             return None
-        row_count = lowering.add_aggregate(Aggregate("count")) if not keys else "1"
+        row_count = lowering.add_aggregate(Aggregate("count")) if not keys else Call("1")
         # Grouping below a join is optional, and pays only if it leaves far fewer rows.
         if request.kind == "partial groups" and not scan.has_few_groups(keys):
             return None
-        condition = f" WHERE {row_count} > 0" if request.kind == "partial groups" and not keys else ""
-        sql = f"SELECT {', '.join(outputs or [row_count])} FROM {self._get_next_table_name()} r{condition}"
+        condition = (
+            f" WHERE {format_value(row_count)} > 0" if request.kind == "partial groups" and not keys else ""
+        )
+        outputs_sql = ", ".join(map(format_value, outputs or [row_count]))
+        sql = f"SELECT {outputs_sql} FROM {self._get_next_table_name()} scanned{condition}"
 
         def filter_groups(groups: pa.Table) -> pa.Table:
             lowering.check_guards(groups)
@@ -112,7 +125,9 @@ class LocalQuery(PlanRunner):
 
         if (groups := scan.aggregate_rows(keys, list(lowering.aggregates), filter_groups)) is None:
             return None
-        self._register_table(groups if groups.column(0).num_chunks == 1 else filter_groups(groups))
+        groups = groups if groups.column(0).num_chunks == 1 else filter_groups(groups)
+        self._register_table(groups)
+        self._direct_result = None if condition else (groups, outputs)
         return sql
 
     def _read_rows(self, request: ScanRequest, scan: ViewScan) -> str:
@@ -120,20 +135,23 @@ class LocalQuery(PlanRunner):
         indexes: dict[Value, int] = {}
         compiles_calls = request.limit is None and scan.max_row_count >= _MIN_COMPILED_ROW_COUNT
 
-        def add_column(value: Value) -> str:
-            return f"scanned.c{indexes.setdefault(value, len(indexes))}"
+        def add_column(value: Value) -> int:
+            return indexes.setdefault(value, len(indexes))
+
+        def read_column(column: InputColumn) -> Value:
+            return _restore_type(
+                add_column(scan.binder.bind_carried_column(column)), scan.binder.get_type(column)
+            )
 
         def format_operand(value: Value) -> str:
             if isinstance(value, InputColumn):
-                return _restore_type(
-                    add_column(scan.binder.bind_carried_column(value)), scan.binder.get_type(value)
-                )
+                return format_value(read_column(value))
             if (
                 compiles_calls
                 and value.arguments
                 and scan.has_flat_operand(bound := scan.binder.bind_value(value))
             ):
-                return add_column(bound)
+                return format_value(build_result_column(add_column(bound)))
             return value.template.format(*map(format_operand, value.arguments))
 
         request.format_select("", format_operand)  # This collects the stream's columns.
@@ -144,10 +162,14 @@ class LocalQuery(PlanRunner):
                 scan.binder.bind_value(first.value), first.is_descending, first.has_nulls_first, request.limit
             )
         self._streams.append(scan.read_rows(list(indexes), top))
+        outputs = [read_column(value) for value in request.values if isinstance(value, InputColumn)]
+        is_direct = request.kind == "rows" and not request.conditions and len(outputs) == len(request.values)
+        self._direct_result = (self._streams[-1], outputs) if is_direct else None
         if self._has_joins:
             self._streams[-1].estimated_row_count = scan.row_count * (_FILTER_FACTOR if scan.residuals else 1)
         return request.format_select(self._register_table(self._streams[-1]), format_operand)
 
 
-def _restore_type(sql: str, sql_type: str) -> str:
-    return sql if get_carried_type(sql_type) == sql_type else f"CAST({sql} AS {sql_type})"
+def _restore_type(index: int, sql_type: str) -> Value:
+    column = build_result_column(index)
+    return column if get_carried_type(sql_type) == sql_type else build_cast(column, sql_type)

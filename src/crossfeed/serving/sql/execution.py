@@ -14,6 +14,7 @@ from crossfeed.serving.errors import (
     ResultChangedError,
 )
 from crossfeed.serving.planning.runner import PlanRunner
+from crossfeed.serving.scan.local_query import LocalQuery
 from crossfeed.serving.sharding.query import ShardedQuery
 from crossfeed.serving.sql import status
 from crossfeed.serving.sql.access import (
@@ -152,7 +153,7 @@ class QueryExecution:
                         else runner.prepare_steps(sql, is_generated)
                     )
                 if runner and is_generated and not prefix:
-                    batches = self._format_rows(runner.project_rows(sql), columns, flags)
+                    batches = self._format_rows(self._finish_rows(runner, query, sql), columns, flags)
                 if runner and not batches:
                     runner.register_tables()
                 if prefix:
@@ -171,6 +172,13 @@ class QueryExecution:
                 later_chunks = self._stream_chunks(encoder, references, resources.pop_all())
                 next(later_chunks)
         return QueryResult(columns, first_chunk, later_chunks)
+
+    def _finish_rows(self, runner: PlanRunner, query: DuckDbQuery, sql: str) -> list[pa.Array] | None:
+        """Return the result of `sql`, which remains of `query`, unless it needs DuckDB."""
+        if not (query.plan and isinstance(runner, LocalQuery)):
+            return runner.project_rows(sql)
+        finish = query.plan.finish if self._context.shortcuts.finishes_in_arrow else None
+        return runner.finish_rows(finish) if finish else None
 
     def _check_description(
         self, query: DuckDbQuery, columns: list[ResultColumn], expected_columns: list[ResultColumn] | None

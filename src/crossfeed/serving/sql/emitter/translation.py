@@ -22,6 +22,7 @@ from crossfeed.serving.sql.analysis.catalog import Volatility
 from crossfeed.serving.sql.analysis.conversion import AnalyzedQuery
 from crossfeed.serving.sql.emitter.context import TranslationContext
 from crossfeed.serving.sql.emitter.queries import QueryEmitter
+from crossfeed.serving.sql.values.expression import Expression
 from crossfeed.serving.sql.values.text_format import format_text
 from crossfeed.serving.wire.pg_types import PgType
 
@@ -44,8 +45,13 @@ def translate_query(query: AnalyzedQuery, context: TranslationContext) -> Transl
     return emit_statement(QueryEmitter(query.catalog, context), query.root)
 
 
+def format_output(value: Expression) -> str:
+    """A numeric whose display scale differs by row is sent as text."""
+    return format_text(value) if value.scale_sql else value.sql
+
+
 def emit_statement(emitter: QueryEmitter, root: tree.Query) -> Translation:
     with limit_nesting():
         rows = emitter.emit_query(root)
-    sql = rows.format_select(format_text(value) if value.scale_sql else value.sql for value in rows.values)
+    sql = rows.format_select(map(format_output, rows.values))
     return Translation(sql, root.types, emitter.get_volatility())

@@ -1,0 +1,82 @@
+"""Functions of Arrow arrays that give exactly DuckDB's result, or raise one of `EVALUATION_ERRORS`."""
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from crossfeed.serving.wire.encoding import format_decimals
+
+
+class InexactError(Exception):
+    """Arrow's result could differ from DuckDB's."""
+
+
+EVALUATION_ERRORS = (InexactError, KeyError, ValueError, pa.ArrowNotImplementedError)
+
+Operand = Callable[[Mapping[str, pa.Array]], pa.Array]
+"""Computes a column from others, which are given by name."""
+
+
+class SortKey(NamedTuple):
+    operand: Operand
+    is_descending: bool
+    has_nulls_first: bool
+
+
+def cast_values(values: pa.Array, arrow_type: pa.DataType) -> pa.Array:
+    if values.type == arrow_type:
+        return values
+    if pa.types.is_large_string(values.type) and pa.types.is_decimal(arrow_type):
+        require((pc.max(pc.binary_length(values)).as_py() or 0) + arrow_type.scale <= 38)  # No overflow.
+        return values.cast(arrow_type)
+    require(is_exact_number(values.type))
+    if pa.types.is_integer(values.type):  # Arrow requires room for every value of the type.
+        values = values.cast(pa.decimal128(20, 0))
+    if pa.types.is_large_string(arrow_type):
+        texts = format_decimals(values)
+        require(texts is not None and values.type.scale < values.type.precision)  # DuckDB omits the zero.
+        return texts
+    require(is_exact_number(arrow_type))
+    return values.cast(arrow_type)
+
+
+def sort_rows(columns: Mapping[str, pa.Array], order: Sequence[SortKey]) -> pa.Array:
+    keys = []
+    for operand, is_descending, has_nulls_first in order:
+        values = operand(columns)
+        if pa.types.is_floating(values.type):  # Arrow sorts NaN with the NULLs.
+            require_finite_doubles(values)
+        if has_nulls_first and values.null_count:
+            keys.append((values.is_valid(), "ascending"))
+        keys.append((values, "descending" if is_descending else "ascending"))
+    batch = pa.record_batch({str(index): values for index, (values, _) in enumerate(keys)})
+    return pc.sort_indices(batch, [(str(index), direction) for index, (_, direction) in enumerate(keys)])
+
+
+def normalize_type(values: pa.Array) -> pa.Array:
+    if pa.types.is_string(values.type):
+        return values.cast(pa.large_string())
+    if pa.types.is_decimal64(values.type):
+        return values.cast(pa.decimal128(values.type.precision, values.type.scale))
+    return values.dictionary_decode() if pa.types.is_dictionary(values.type) else values
+
+
+def is_exact_number(arrow_type: pa.DataType) -> bool:
+    return bool(pa.types.is_integer(arrow_type) or pa.types.is_decimal(arrow_type))
+
+
+def require(condition: bool) -> None:
+    if not condition:
+        raise InexactError
+
+
+def require_finite_doubles(values: pa.Array) -> pa.Array:
+    require(pa.types.is_float64(values.type) and not pc.is_finite(values).false_count)
+    return values
+
+
+def divide_doubles(dividends: pa.Array, counts: pa.Array) -> pa.Array:
+    require(pa.types.is_integer(counts.type))
+    return require_finite_doubles(pc.divide(require_finite_doubles(dividends), counts.cast(pa.float64())))
