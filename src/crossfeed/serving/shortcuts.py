@@ -13,8 +13,10 @@ class Shortcuts:
         plans_typed_tree: Plans without printing and parsing the query, where `planning.rules` cover it.
         caches_shapes: Reuses the analysis of a query that differs only in the literals of WHERE.
         finishes_in_arrow: Computes the rest of a typed plan without DuckDB, if its scan returns few rows.
+        encodes_cells: Encodes the few rows of a lookup from the kernel's words, without Arrow.
     """
 
     plans_typed_tree: bool = True
     caches_shapes: bool = True
     finishes_in_arrow: bool = True
+    encodes_cells: bool = True

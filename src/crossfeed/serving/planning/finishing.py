@@ -81,7 +81,7 @@ def compile_finish(finish: Finish) -> Finisher | None:
                 SortKey(_compile_value(item.value), item.is_descending, item.has_nulls_first)
                 for item in finish.order
             ],
-            slice(finish.offset, None if finish.limit is None else finish.offset + finish.limit),
+            finish.window,
             list(map(_compile_value, finish.outputs)),
         )
     except EVALUATION_ERRORS:

@@ -170,6 +170,10 @@ class Finish(msgspec.Struct, frozen=True, cache_hash=True):
     limit: int | None
     outputs: tuple[Value, ...]
 
+    @property
+    def window(self) -> slice:
+        return slice(self.offset, None if self.limit is None else self.offset + self.limit)
+
 
 class QueryPlan(NamedTuple):
     """`sql` has the query's rows and types, but not its column names. It reads no view.

@@ -34,7 +34,7 @@ _MIN_PARALLEL_ROW_COUNT = 2**20
 _MAX_READ_AHEAD = 4
 _PART_BATCH_COUNT = 3
 _SAMPLE_BLOCK_COUNT = 48
-_ADDRESS = Operand(Opcode.ADDRESS)
+ADDRESS = Operand(Opcode.ADDRESS)
 
 
 class RowStream:
@@ -60,9 +60,8 @@ class RowStream:
             for value in inputs
             if value not in self._operands and (index := get_fact_index(plan.version, value)) is not None
         }
-        self._segments = {segment.number: segment for segment in plan.version.fact.segments}
         self._tasks = plan.list_emitting_tasks(
-            [*self._operands.values(), *[_ADDRESS] * bool(self._array_indexes)]
+            [*self._operands.values(), *[ADDRESS] * bool(self._array_indexes)]
         )
         self.schema = pa.schema(
             (get_data_name(index), self._get_stream_type(value)) for index, value in enumerate(self._values)
@@ -137,7 +136,7 @@ class RowStream:
         )
         for index in self._array_indexes.values():
             row_size += max(
-                item.chunks[index].buffer.size // item.row_count for item in self._segments.values()
+                item.chunks[index].buffer.size // item.row_count for item in self._plan.version.fact.segments
             )
         row_count = min(_MAX_BATCH_BYTES // max(row_size, 1), _MAX_BATCH_ROW_COUNT, self._plan.max_row_count)
         return max(row_count, BLOCK_ROW_COUNT)
@@ -147,7 +146,10 @@ class RowStream:
         inputs = {
             value: self._decode_words(value, words[index]) for index, value in enumerate(self._operands)
         }
-        inputs |= {value: self._read_array(index, words[-1]) for value, index in self._array_indexes.items()}
+        inputs |= {
+            value: read_fact_values(self._plan, index, words[-1])
+            for value, index in self._array_indexes.items()
+        }
         for condition in self._conditions:
             is_true = Call("CASE WHEN {0} THEN true ELSE false END", (condition,))
             [mask] = evaluator.evaluate_values([is_true], inputs, row_count)
@@ -169,14 +171,16 @@ class RowStream:
             else operand.decode_values(words)
         )
 
-    def _read_array(self, column_index: int, addresses: Indexes) -> pa.Array:
-        encoding, arrays = self._plan.version.fact.encodings[column_index], []
-        numbers, positions = addresses // MAX_SEGMENT_ROW_COUNT, addresses & (MAX_SEGMENT_ROW_COUNT - 1)
-        bounds = [0, *(np.flatnonzero(numbers[1:] != numbers[:-1]) + 1).tolist(), len(numbers)]
-        for start, end in itertools.pairwise(bounds):
-            chunk = self._segments[int(numbers[start])].chunks[column_index]
-            arrays.append(encoding.decode_values(chunk.read_values(positions[start:end])))
-        return arrays[0] if len(arrays) == 1 else pa.concat_arrays(arrays)
+
+def read_fact_values(plan: ScanPlan, column_index: int, addresses: Indexes) -> pa.Array:
+    """Return a stored column's values in at least one row."""
+    fact, arrays = plan.version.fact, []
+    numbers, positions = addresses // MAX_SEGMENT_ROW_COUNT, addresses & (MAX_SEGMENT_ROW_COUNT - 1)
+    bounds = [0, *(np.flatnonzero(numbers[1:] != numbers[:-1]) + 1).tolist(), len(numbers)]
+    for start, end in itertools.pairwise(bounds):
+        chunk = fact.segments_by_number[int(numbers[start])].chunks[column_index]
+        arrays.append(fact.encodings[column_index].decode_values(chunk.read_values(positions[start:end])))
+    return arrays[0] if len(arrays) == 1 else pa.concat_arrays(arrays)
 
 
 def estimate_row_count(plan: ScanPlan) -> int:

@@ -23,6 +23,7 @@ from crossfeed.serving.sql.access import (
 )
 from crossfeed.serving.sql.commands import Query
 from crossfeed.serving.sql.compiler import DuckDbQuery
+from crossfeed.serving.sql.lookups import is_lookup, run_lookup
 from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.front_end import FrontEnd
 from crossfeed.serving.sql.transaction import ReadTransaction
@@ -30,6 +31,7 @@ from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.chunks import VECTOR_ROW_COUNT, ChunkEncoder, RowFormat, expand_format_flags
 from crossfeed.serving.wire.encoding import (
     build_value_expression,
+    encode_data_rows,
     encode_values,
     format_values,
 )
@@ -137,6 +139,8 @@ class QueryExecution:
             )
             self._check_description(query, columns, row_format.expected_columns)
             flags = expand_format_flags(row_format.binary_flags, len(columns))
+            if not prefix and (rows := self._run_lookup(query, columns, flags, row_format)) is not None:
+                return QueryResult(columns, rows, None)
             is_generated, batches = query.columns is not None, None
             runner = self._create_runner(references, prefix, resources) if references.view_names else None
             is_sharded = isinstance(runner, ShardedQuery)
@@ -172,6 +176,26 @@ class QueryExecution:
                 later_chunks = self._stream_chunks(encoder, references, resources.pop_all())
                 next(later_chunks)
         return QueryResult(columns, first_chunk, later_chunks)
+
+    def _run_lookup(
+        self, query: DuckDbQuery, columns: list[ResultColumn], flags: list[bool], row_format: RowFormat
+    ) -> pa.Array | None:
+        is_enabled = self._context.shortcuts.encodes_cells and not self._context.query_nodes
+        if not (
+            is_enabled and query.plan and is_lookup(query.plan) and row_format.encode_rows is encode_data_rows
+        ):
+            return None
+        context, transaction = self._database.scan_context, self._transaction
+        with self._hold_slot(query.references):
+            return run_lookup(
+                context,
+                transaction.get_views(),
+                query.plan,
+                columns,
+                flags,
+                transaction.time_zone,
+                self._cancellation.raise_if_canceled,
+            )
 
     def _finish_rows(self, runner: PlanRunner, query: DuckDbQuery, sql: str) -> list[pa.Array] | None:
         """Return the result of `sql`, which remains of `query`, unless it needs DuckDB."""

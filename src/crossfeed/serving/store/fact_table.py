@@ -13,6 +13,7 @@ import weakref
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -72,6 +73,10 @@ class FactVersion:
     encodings: tuple[Encoding, ...]
     row_count: int
     filter_counts: FilterCounts
+
+    @cached_property
+    def segments_by_number(self) -> dict[int, ColumnSegment]:
+        return {segment.number: segment for segment in self.segments}
 
 
 class _BuiltRows(NamedTuple):

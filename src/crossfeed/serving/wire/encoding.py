@@ -161,14 +161,19 @@ def encode_values(
 def encode_data_rows(columns: Sequence[pa.Array], message_type: bytes = b"D") -> pa.Array:
     """Return a DataRow message per row. A binary COPY row has the same body, in message type `d`."""
     if len(columns[0]) < _MIN_VECTORIZED_ROW_COUNT:
-        fields = [
-            [b"\xff" * 4 if value is None else len(value).to_bytes(4) + value for value in column.to_pylist()]
-            for column in columns
-        ]
-        bodies = [len(columns).to_bytes(2) + b"".join(row) for row in zip(*fields, strict=True)]
-        return pa.array([message_type + (len(body) + 4).to_bytes(4) + body for body in bodies], _BYTES)
+        return frame_data_rows([column.to_pylist() for column in columns], message_type)
     parts = [part for column in columns for part in (_pack_lengths(column), column)]
     return _frame_messages(message_type, _concatenate(len(columns).to_bytes(2), *parts))
+
+
+def frame_data_rows(columns: Sequence[Sequence[bytes | None]], message_type: bytes = b"D") -> pa.Array:
+    """Like `encode_data_rows`, for a few rows."""
+    fields = [
+        [b"\xff" * 4 if value is None else len(value).to_bytes(4) + value for value in column]
+        for column in columns
+    ]
+    bodies = [len(columns).to_bytes(2) + b"".join(row) for row in zip(*fields, strict=True)]
+    return pa.array([message_type + (len(body) + 4).to_bytes(4) + body for body in bodies], _BYTES)
 
 
 def encode_copy_rows(columns: Sequence[pa.Array], copy_format: CopyFormat) -> pa.Array:
