@@ -14,9 +14,11 @@ class Shortcuts:
         caches_shapes: Reuses the analysis of a query that differs only in the literals of WHERE.
         finishes_in_arrow: Computes the rest of a typed plan without DuckDB, if its scan returns few rows.
         encodes_cells: Encodes the few rows of a lookup from the kernel's words, without Arrow.
+        caches_constants: Keeps the result of a select list of constants, such as `SELECT 1`.
     """
 
     plans_typed_tree: bool = True
     caches_shapes: bool = True
     finishes_in_arrow: bool = True
     encodes_cells: bool = True
+    caches_constants: bool = True

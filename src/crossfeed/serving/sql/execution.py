@@ -21,6 +21,7 @@ from crossfeed.serving.sql.access import (
     QueryReferences,
     check_column_count,
 )
+from crossfeed.serving.sql.analysis.node_text import selects_only_constants
 from crossfeed.serving.sql.commands import Query
 from crossfeed.serving.sql.compiler import DuckDbQuery
 from crossfeed.serving.sql.lookups import is_lookup, run_lookup
@@ -77,11 +78,21 @@ class QueryExecution:
     ) -> tuple[list[ResultColumn], RowStream]:
         columns = [PLAN_COLUMN] if query.prefix else analysis.columns
         _check_result_types(columns, row_format.expected_columns)
+        cache, key = self._context.translation_cache, (analysis, *row_format.binary_flags)
+        is_cached = (
+            self._context.shortcuts.caches_constants
+            and not query.prefix
+            and row_format.encode_rows is encode_data_rows
+        )
+        if is_cached and (rows := cache.get((RowStream, key))) is not None:
+            return columns, RowStream(rows)
         self._transaction.spool_running_stream()
         hold_slot = partial(self._hold_slot, QueryReferences())
         chunks = self._front_end.run_query(query, analysis, columns, row_format, hold_slot)
         first_chunk, is_last = next(chunks)
         if is_last:
+            if is_cached and not analysis.parameter_types and selects_only_constants(analysis.tree_text):
+                cache.put((RowStream, key), first_chunk, first_chunk.nbytes + len(analysis.tree_text))
             return columns, RowStream(first_chunk)
 
         def read_later_chunks() -> MessageChunks:

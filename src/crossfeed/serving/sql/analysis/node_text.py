@@ -39,6 +39,11 @@ def find_table_oids(text: str) -> frozenset[int]:
     return frozenset(map(int, re.findall(r":rtekind\s0\s:relid\s(\d+)", text)))
 
 
+def selects_only_constants(text: str) -> bool:
+    """Return whether a query is a select list of constants, such as the `SELECT 1` of a connection pool."""
+    return set(re.findall(r"\{(\w+)", text)) == {"QUERY", "FROMEXPR", "TARGETENTRY", "CONST"}
+
+
 def remove_locations(text: str) -> str:
     return _LOCATION.sub("", text)
 
