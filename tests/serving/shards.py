@@ -1,6 +1,7 @@
 """A gateway that holds no rows, with query nodes in the same process."""
 
 import asyncio
+from contextlib import suppress
 
 import numpy as np
 
@@ -9,8 +10,10 @@ from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.addresses import Address
 from crossfeed.serving.admission import Cancellation
+from crossfeed.serving.planning.runner import StepDeclinedError
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sharding.fragment_server import FragmentServer
+from crossfeed.serving.sharding.fragments import decode_plan
 from crossfeed.serving.sharding.snapshots import SnapshotPool
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.storage.serving_records import QueryNodeEntry, QueryShard
@@ -18,7 +21,7 @@ from tests.serving.gateway import Gateway, build_status, compute_view_rows, repl
 
 
 class ShardServer:
-    """A query node's database and fragment server. `fragments` has the SQL that it has received."""
+    """A query node's database and fragment server. `fragments` has the encoded plans that it has received."""
 
     def __init__(self, config, directory, shard):
         self.shard = shard
@@ -38,7 +41,7 @@ class ShardServer:
             return self.server.cancel_fragment(connection, message.attempt_id)
         if not isinstance(message, RunFragment):
             return self.snapshots.renew_leases(message.snapshot_ids)
-        self.fragments.append(message.sql)
+        self.fragments.append(message.plan)
         while self.is_paused:
             await asyncio.sleep(0.01)
         self.running_count += 1
@@ -76,12 +79,15 @@ class ShardedGateway(Gateway):
         for node in self.nodes:
             database = node.database
             versions = {name: state.table for name, state in database.get_latest_views().items()}
-            for sql in node.fragments:
+            for plan in map(decode_plan, node.fragments):
                 with (
                     database.open_cursor() as cursor,
                     database.create_local_query(cursor, versions, "UTC", Cancellation()) as query,
+                    suppress(StepDeclinedError),  # The node has then returned no rows.
                 ):
-                    row_count += len(cursor.sql(query.run_steps(sql, is_generated=True)))
+                    sql = query.run_steps(plan)
+                    query.register_tables()
+                    row_count += len(cursor.sql(sql))
             node.fragments.clear()
         return row_count
 

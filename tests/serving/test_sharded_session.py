@@ -12,7 +12,10 @@ from crossfeed.cluster.transport.messages import FragmentDone, RunFragment
 from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.errors import TransientError
+from crossfeed.serving.planning.plan import PLACEHOLDER_PREFIX, QueryPlan, QueryStep, ScanRequest
+from crossfeed.serving.scan.requests import Call
 from crossfeed.serving.sharding import client
+from crossfeed.serving.sharding.fragments import encode_plan
 from tests.serving.gateway import FREIGHT_SQL, apply_delta, build_keys, build_status, fetch_count
 from tests.serving.shards import ShardedGateway
 from tests.waiting import wait_until
@@ -122,23 +125,32 @@ def test_query_node_needs_the_secret_and_checks_each_fragment(sharded):
     node = sharded.nodes[0]
     snapshot_id = node.database.get_latest_views()["freight"].status.snapshot_id
 
-    async def fetch_error_state(network, sql):
+    def build_plan(sql, view_name="freight", value="true"):
+        step = QueryStep(f"{PLACEHOLDER_PREFIX}0", ScanRequest(view_name, (), (Call(value),)), ("scan", 0))
+        return QueryPlan([step], sql or f"FROM {step.placeholder}", False, False)
+
+    async def fetch_error_state(network, plan):
         connection = await network.connect(node.address, ignore_message)
-        reply = await connection.request(RunFragment("freight", snapshot_id, sql, "UTC"), FragmentDone)
+        reply = await connection.request(
+            RunFragment("freight", snapshot_id, encode_plan(plan), "UTC"), FragmentDone
+        )
         connection.close()
         return reply.error and reply.error[0]
 
-    expected_states = {
-        "FROM freight": None,
-        "FROM salaries": "42P01",
-        "DELETE FROM freight": "25006",
-        f"FROM read_blob('{node.database.cache_directory}/views.duckdb')": "42501",
-    }
-    for sql, state in expected_states.items():
-        assert asyncio.run(fetch_error_state(sharded.network, sql)) == state
+    file_sql = f"FROM read_blob('{node.database.cache_directory}/views.duckdb')"
+    for plan, state in [
+        (build_plan(""), None),
+        (build_plan("FROM salaries"), "42P01"),
+        (build_plan("", view_name="salaries"), "42P01"),
+        (build_plan("", value="(SELECT max(salary) FROM salaries)"), "42P01"),
+        (build_plan("DELETE FROM freight"), "25006"),
+        (build_plan(file_sql), "42501"),
+        (build_plan("", value=f"EXISTS ({file_sql})"), "42501"),
+    ]:
+        assert asyncio.run(fetch_error_state(sharded.network, plan)) == state
     with pytest.raises(TransientError, match="cannot connect"):
         asyncio.run(
-            fetch_error_state(Network(ClusterConfig(secret="fedcba9876543210"), "pipeline"), "FROM freight")
+            fetch_error_state(Network(ClusterConfig(secret="fedcba9876543210"), "pipeline"), build_plan(""))
         )
 
 

@@ -3,6 +3,7 @@
 import random
 import re
 from collections import Counter
+from functools import partial
 
 import duckdb
 import pyarrow as pa
@@ -55,7 +56,10 @@ class ComparedViews:
         query = LocalQuery(
             self._context, self._actual, self._versions, self._functions, TIME_ZONE, lambda: None
         )
-        assert fetch_result(self._actual, query.run_steps(sql, is_generated=False)) == expected, sql
+        query.explains = True
+        planned_sql = query.run_query(partial(query.plan_text, sql))
+        query.register_tables()
+        assert fetch_result(self._actual, planned_sql) == expected, sql
         query.close()
         return query.explanations
 

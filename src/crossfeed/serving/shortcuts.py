@@ -10,14 +10,14 @@ class Shortcuts:
     journal/decisions/serving/typed-plan.md has the gain of each.
 
     Attributes:
-        plans_typed_tree: Plans without printing and parsing the query, where `planning.rules` cover it.
+        pushes_down: Lets scans filter, group and limit their rows in PostgreSQL's dialect.
         caches_shapes: Reuses the analysis of a query that differs only in the literals of WHERE.
         finishes_in_arrow: Computes the rest of a typed plan without DuckDB, if its scan returns few rows.
         encodes_cells: Encodes the few rows of a lookup from the kernel's words, without Arrow.
         caches_constants: Keeps the result of a select list of constants, such as `SELECT 1`.
     """
 
-    plans_typed_tree: bool = True
+    pushes_down: bool = True
     caches_shapes: bool = True
     finishes_in_arrow: bool = True
     encodes_cells: bool = True

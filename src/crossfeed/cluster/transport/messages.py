@@ -284,11 +284,11 @@ class RetainSnapshots(_Message, frozen=True):
 
 
 class RunFragment(_Message, frozen=True):
-    """Run `sql`, which reads one view, on a query node's shard of it."""
+    """Run `plan`, which reads one view, on a query node's shard of it. See `serving.sharding.fragments`."""
 
     view_name: str
     snapshot_id: SnapshotId
-    sql: str
+    plan: bytes
     time_zone: str
     user_name: str = ""
     shard: QueryShard = QueryShard(0, 1)

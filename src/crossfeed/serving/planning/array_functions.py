@@ -3,10 +3,16 @@
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
+import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from crossfeed.serving.planning.plan import MergedColumn
 from crossfeed.serving.wire.encoding import format_decimals
+
+MAX_ROW_COUNT = 20_000
+# A sum of `MAX_ROW_COUNT` such values has at most 38 digits. Arrow does not report an overflow.
+_MAX_SUMMAND_PRECISION = 33
 
 
 class InexactError(Exception):
@@ -40,6 +46,29 @@ def cast_values(values: pa.Array, arrow_type: pa.DataType) -> pa.Array:
         return texts
     require(is_exact_number(arrow_type))
     return values.cast(arrow_type)
+
+
+def merge_groups(columns: Mapping[str, pa.Array], merge: Sequence[MergedColumn]) -> dict[str, pa.Array]:
+    """Return the columns of `merge`. `columns` have at most `MAX_ROW_COUNT` partial groups."""
+    inputs, keys, aggregates, result_types = {}, [], [], {}
+    for name, function, input_name in map(msgspec.structs.astuple, merge):
+        inputs[name] = values = columns[input_name]
+        require(not pa.types.is_floating(values.type))
+        if function == "key":
+            keys.append(name)
+            continue
+        aggregates.append((name, "sum" if function == "count" else function))
+        if function == "sum":
+            scale = getattr(values.type, "scale", 0)
+            inputs[name] = cast_values(values, pa.decimal128(_MAX_SUMMAND_PRECISION, scale))
+            result_types[name] = pa.decimal128(38, scale)
+    groups = pa.table(inputs).group_by(keys, use_threads=False).aggregate(aggregates)
+    results = {name: groups[name].combine_chunks() for name in keys}
+    results |= {name: groups[f"{name}_{function}"].combine_chunks() for name, function in aggregates}
+    results |= {name: results[name].cast(arrow_type) for name, arrow_type in result_types.items()}
+    return results | {
+        item.name: results[item.name].fill_null(0) for item in merge if item.function == "count"
+    }
 
 
 def sort_rows(columns: Mapping[str, pa.Array], order: Sequence[SortKey]) -> pa.Array:

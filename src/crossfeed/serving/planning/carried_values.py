@@ -14,8 +14,13 @@ def is_carried(sql_type: str) -> bool:
     return not any(name in sql_type for name in _UNCARRIED_TYPES)
 
 
+def list_carrying_types(sql_type: str) -> list[str]:
+    """Return the types through which a value of `sql_type` is cast to a flat one."""
+    return list(dict.fromkeys([_replace_nested_json(sql_type), get_carried_type(sql_type)]))
+
+
 def build_carried_value(value_sql: str, sql_type: str) -> str:
-    return _build_casts(value_sql, _replace_nested_json(sql_type), get_carried_type(sql_type))
+    return _build_casts(value_sql, *list_carrying_types(sql_type))
 
 
 def build_restored_value(value_sql: str, sql_type: str) -> str:

@@ -1,4 +1,4 @@
-"""Computes what remains of a typed plan in Arrow, if that is only HAVING, ORDER BY, LIMIT and the outputs.
+"""Computes what remains of a typed plan in Arrow, if that only merges, filters, sorts and limits one scan.
 
 DuckDB needs 3 to 7 ms for such a query, however few its rows. Only operators that both evaluate alike are
 accepted. Nothing here reports an error: after any failure, DuckDB runs the query on the same rows.
@@ -23,12 +23,13 @@ from crossfeed.serving.planning.array_functions import (
     cast_values,
     divide_doubles,
     is_exact_number,
+    merge_groups,
     normalize_type,
     require,
     require_finite_doubles,
     sort_rows,
 )
-from crossfeed.serving.planning.plan import Finish
+from crossfeed.serving.planning.plan import Finish, MergedColumn
 from crossfeed.serving.scan.requests import Call, Value
 
 _COMPARISONS = {
@@ -46,6 +47,7 @@ _MAX_PRECISION = 38
 class Finisher(NamedTuple):
     """A compiled `Finish`."""
 
+    merge: Sequence[MergedColumn]
     condition: Operand | None
     order: Sequence[SortKey]
     rows: slice
@@ -54,11 +56,13 @@ class Finisher(NamedTuple):
     @property
     def max_row_count(self) -> int | None:
         """The number of leading rows that suffice, if any does."""
-        return None if self.order or self.condition else self.rows.stop
+        return None if self.order or self.condition or self.merge else self.rows.stop
 
     def evaluate_rows(self, columns: Mapping[str, pa.Array]) -> list[pa.Array] | None:
         """Return the result's columns, or None if DuckDB must compute them."""
         try:
+            if self.merge:
+                columns = merge_groups(columns, self.merge)
             if self.condition:
                 mask = self.condition(columns)
                 columns = {name: values.filter(mask) for name, values in columns.items()}
@@ -76,6 +80,7 @@ class Finisher(NamedTuple):
 def compile_finish(finish: Finish) -> Finisher | None:
     try:
         return Finisher(
+            finish.merge,
             _compile_value(finish.condition) if finish.condition else None,
             [
                 SortKey(_compile_value(item.value), item.is_descending, item.has_nulls_first)

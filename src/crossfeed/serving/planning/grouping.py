@@ -9,38 +9,19 @@ residual condition keeps, drops or repeats all of them. The SELECT then merges t
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-import msgspec
-
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.planning import syntax
+from crossfeed.serving.planning.partial_aggregates import (
+    DUPLICATE_INSENSITIVE_AGGREGATES,
+    needs_summaries,
+    split_call,
+)
 from crossfeed.serving.planning.plan import AggregateCall, ScanRequest
 from crossfeed.serving.planning.sources import Source
 from crossfeed.serving.planning.syntax import Node
 from crossfeed.serving.planning.values import is_constant
-from crossfeed.serving.scan.requests import Call, Value
+from crossfeed.serving.scan.requests import Value
 from crossfeed.serving.sql.lexer import fold_case
-
-_ROW_AGGREGATES = ("arbitrary", "first", "last")
-_DUPLICATE_INSENSITIVE_AGGREGATES = ("any_value", "bit_and", "bit_or", "bool_and", "bool_or", "max", "min")
-_MERGE_TEMPLATES = {
-    **dict.fromkeys(("count", "count_star"), "coalesce(sum({}), 0)::BIGINT"),
-    **{
-        name: name + "({})"
-        for name in (*_DUPLICATE_INSENSITIVE_AGGREGATES, *_ROW_AGGREGATES, "bit_xor", "product", "sum")
-    },
-}
-# Aggregates whose exported state has a fixed size. That of `median` or `list` holds every input value.
-_STATE_AGGREGATES = {
-    *("approx_count_distinct", "approx_quantile", "avg", "corr", "count_if", "countif", "covar_pop"),
-    *("covar_samp", "favg", "fsum", "kahan_sum", "kurtosis", "kurtosis_pop", "mean", "regr_avgx"),
-    *("regr_avgy", "regr_count", "regr_intercept", "regr_r2", "regr_slope", "regr_sxx", "regr_sxy"),
-    *("regr_syy", "sem", "skewness", "stddev", "stddev_pop", "stddev_samp", "sumkahan", "var_pop"),
-    *("var_samp", "variance"),
-}
-# `arg_max(a, b)` is merged with the help of the greatest `b` among the rows that it considered.
-_EXTREMA = dict.fromkeys(("arg_max", "argmax", "max_by"), "max") | dict.fromkeys(
-    ("arg_min", "argmin", "min_by"), "min"
-)
 
 
 class _SplitAggregate(NamedTuple):
@@ -214,9 +195,7 @@ class GroupPusher:
 
     def _needs_summaries(self) -> bool:
         calls = list(filter(None, map(self._convert_call, self._calls)))
-        others = [call for call in calls if not call.is_summarized]
-        are_others_merged = all(call.name in _MERGE_TEMPLATES and _split_call(call) for call in others)
-        return len(others) < len(calls) == len(self._calls) and are_others_merged
+        return len(calls) == len(self._calls) and needs_summaries(calls)
 
     def _split_aggregates(self, is_final: bool, is_summarized: bool) -> Sequence[_SplitAggregate] | None:
         """A call that ignores duplicates may stay in the SELECT. Its columns then become keys."""
@@ -225,7 +204,7 @@ class GroupPusher:
             call = self._convert_call(node)
             if call and is_summarized and call.is_summarized:
                 aggregates.append(_SplitAggregate(node, "max({})", (call,)))
-            elif call and (split := ("{}", (call,)) if is_final else _split_call(call)):
+            elif call and (split := ("{}", (call,)) if is_final else split_call(call)):
                 aggregates.append(_SplitAggregate(node, *split))
             elif is_final or not (node["distinct"] or (self._source.is_joined and _ignores_duplicates(node))):
                 return None
@@ -245,24 +224,4 @@ class GroupPusher:
 
 
 def _ignores_duplicates(node: Node) -> bool:
-    return syntax.get_function_name(node) in _DUPLICATE_INSENSITIVE_AGGREGATES and len(node["arguments"]) == 1
-
-
-def _split_call(call: AggregateCall) -> tuple[str, tuple[AggregateCall, ...]] | None:
-    """Return the merge template and the partial aggregates."""
-    if call.is_distinct or call.order or call.exports_state:
-        return None
-    if call.name in _MERGE_TEMPLATES and len(call.arguments) <= 1:
-        # The NULL of a partial group in which no row passes the filter would count as a row's value.
-        return (
-            None if call.name in _ROW_AGGREGATES and call.filter else (_MERGE_TEMPLATES[call.name], (call,))
-        )
-    if call.name in _EXTREMA and len(call.arguments) == 2:
-        condition = Call("({0} AND {1} IS NOT NULL)", (call.filter or Call("true"), call.arguments[0]))
-        return call.name + "({}, {})", (
-            call,
-            AggregateCall(_EXTREMA[call.name], call.arguments[1:], condition),
-        )
-    if call.name in _STATE_AGGREGATES:
-        return "finalize(combine_aggr({}))", (msgspec.structs.replace(call, exports_state=True),)
-    return None
+    return syntax.get_function_name(node) in DUPLICATE_INSENSITIVE_AGGREGATES and len(node["arguments"]) == 1

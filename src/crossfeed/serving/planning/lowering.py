@@ -6,16 +6,21 @@ fail, so the error checks in a template do not change which operator it is.
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import replace
 
+from crossfeed.serving.planning.plan import AggregateCall, SortValue
 from crossfeed.serving.scan.requests import Operator, Value
 from crossfeed.serving.sql.analysis import catalog, tree
+from crossfeed.serving.sql.analysis.traversal import build_conjunction
 from crossfeed.serving.sql.emitter import operations
 from crossfeed.serving.sql.emitter.context import TranslationContext
 from crossfeed.serving.sql.emitter.queries import QueryEmitter
 from crossfeed.serving.sql.templates.date_formats import reads_minutes
 from crossfeed.serving.sql.values import nodes
+from crossfeed.serving.sql.values.calls import DuckDbAggregate, SortItem
+from crossfeed.serving.sql.values.comparison import build_sort_key
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, Expression
 from crossfeed.serving.wire.pg_types import PgType
 
@@ -37,10 +42,43 @@ class NodeEmitter(QueryEmitter):
         self.nodes = nodes.NodeTable()
         self._emitted_values: dict[tree.Scalar, Expression] = {}
 
-    def lower_condition(self, condition: tree.Scalar, table: tree.TableSource) -> Value:
-        self._sources[table.alias] = self._context.tables[table.oid]
-        with nodes.activate_table(self.nodes):
-            return self.nodes.build_value(self._emit_condition(condition), table.alias)
+    def lower_conditions(
+        self, conditions: Sequence[tree.Scalar], table: tree.TableSource
+    ) -> tuple[Value, ...]:
+        """Lower them as one conjunction, in which a constant can guard the later ones."""
+        if not (condition := build_conjunction(conditions)):
+            return ()
+        with self._read_scanned_rows(table), nodes.activate_table(self.nodes):
+            return (self.nodes.build_value(self._emit_condition(condition), table.alias),)
+
+    @contextmanager
+    def _read_scanned_rows(self, *tables: tree.TableSource) -> Iterator[None]:
+        """In the body, the columns of `tables` are read inside their scans, which need not return them."""
+        aliases = {table.alias for table in tables}
+        self._sources |= {table.alias: self._context.tables[table.oid] for table in tables}
+        columns = {alias: set(self._table_columns.get(alias, ())) for alias in aliases}
+        projections, self._projections = self._projections, {}
+        with self._enter_correlation(self._outer_aliases - aliases):
+            yield
+        self._projections = projections
+        self._table_columns |= columns
+
+    def _lower_order(self, items: Sequence[SortItem], alias: str) -> tuple[SortValue, ...]:
+        return tuple(
+            SortValue(self.nodes.build_value(build_sort_key(value), alias), is_descending, has_nulls_first)
+            for value, is_descending, has_nulls_first in items
+            if not value.is_constant
+        )
+
+    def _lower_aggregate(self, call: DuckDbAggregate, alias: str) -> AggregateCall:
+        counts_rows = call.arguments == ("*",)
+        return AggregateCall(
+            "count_star" if counts_rows else call.name,
+            () if counts_rows else tuple(self.nodes.build_value(sql, alias) for sql in call.arguments),
+            self.nodes.build_value(call.filter_sql, alias) if call.filter_sql else None,
+            call.is_distinct,
+            self._lower_order(call.order, alias),
+        )
 
     def _emit_scalar(self, node: tree.Scalar) -> Expression:
         value = super()._emit_scalar(node)

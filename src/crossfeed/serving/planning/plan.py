@@ -13,8 +13,8 @@ from crossfeed.serving.scan.requests import Value
 PLACEHOLDER_PREFIX = f"p{secrets.token_hex(12)}_"
 """Clients cannot know it, since every placeholder is replaced before DuckDB binds or runs anything."""
 
-Decision = tuple[str, int]
-"""An optimization, and the number of the node to which it applies."""
+Decision = tuple[str, int | str]
+"""An optimization, and the number or the alias of the node to which it applies."""
 
 Placement = Literal["local", "one shard", "several shards"]
 """Where the views' rows are."""
@@ -157,10 +157,18 @@ class QueryStep(NamedTuple):
     decision: Decision
 
 
+class MergedColumn(msgspec.Struct, frozen=True):
+    """The column `name` of the groups. A `count` is the sum of the partial counts."""
+
+    name: str
+    function: Literal["key", "count", "sum", "min", "max"]
+    input_name: str
+
+
 class Finish(msgspec.Struct, frozen=True, cache_hash=True):
     """`SELECT outputs FROM scan WHERE condition ORDER BY order`, with a limit and an offset.
 
-    Its values read the columns of the plan's only scan, which have `column_names`.
+    Its values read the columns of the plan's last scan, which have `column_names`, or else those of `merge`.
     """
 
     column_names: tuple[str, ...]
@@ -169,6 +177,7 @@ class Finish(msgspec.Struct, frozen=True, cache_hash=True):
     offset: int
     limit: int | None
     outputs: tuple[Value, ...]
+    merge: tuple[MergedColumn, ...] = ()
 
     @property
     def window(self) -> slice:

@@ -1,121 +1,278 @@
-"""The ordered rules that decide what a view's scan computes (journal/decisions/serving/typed-plan.md).
+"""The ordered rules that move work into the scans of views (journal/decisions/serving/typed-plan.md).
 
-Each rule maps a SELECT to an equivalent one. No rule reads the value of a constant or of a parameter, so the
-result holds for every query of the same shape. The input tree is not modified.
+Each rule maps a SELECT to an equivalent one, after those inside it. No rule reads the value of a constant or
+of a parameter, so the result holds for every query of the same shape. The input tree is not modified.
 """
 
-from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import replace
-from typing import Any
+from typing import Any, NamedTuple
 
+from crossfeed.serving.planning.plan import Decision
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.traversal import (
     build_conjunction,
     copy_tree,
+    describe_tree,
+    find_input_aliases,
+    is_correlated,
     is_row_function,
+    list_outer_cte_names,
+    list_subqueries,
     split_conjunction,
     walk_tree,
 )
+from crossfeed.serving.sql.emitter.operations import is_decided_by_keys
+from crossfeed.serving.sql.emitter.short_circuits import can_fail
+from crossfeed.serving.sql.values.comparison import is_float_array
 
 _MAX_INLINED_NODE_COUNT = 5_000  # Each use copies a subquery's output, so nesting multiplies the copies.
+_OR = tree.OperationKind.OR
+# By the side of a join: the kinds that never pad its rows with NULLs, and those in which a row of it has no
+# effect unless it has a match.
+_PRESERVING_KINDS = (("INNER", "LEFT"), ("INNER", "RIGHT"))
+_FILTERING_KINDS = (("INNER", "RIGHT"), ("INNER", "LEFT"))
 
 
-class NotCoveredError(Exception):
-    """The rules do not cover the query yet, so `planning.planner` must plan its text."""
+class Leaf(NamedTuple):
+    """A source of a SELECT other than a join.
+
+    Attributes:
+        is_preserved: No outer join pads it with NULLs.
+        join_conditions: Those that a row of it must pass to have any effect.
+    """
+
+    source: Any
+    is_preserved: bool = True
+    join_conditions: tuple[tree.Scalar, ...] = ()
 
 
-def apply_rules(root: tree.Query, view_oids: Collection[int]) -> tree.Query:
-    """Return `root` with a `Scan` for its view. Raises NotCoveredError."""
-    parts = list(walk_tree(root))
-    tables = [part for part in parts if isinstance(part, tree.TableSource)]
-    if len(tables) != 1 or tables[0].oid not in view_oids:
-        raise NotCoveredError("the query reads a status table, or has several references to views")
-    if any(isinstance(part, tree.Cte) for part in parts):
-        root = _inline_ctes(root)
-    for rule in _RULES:
-        root = _apply_rule(root, rule)
-    _check_coverage(root)
-    return root
+def list_leaves(sources: Sequence[tree.Source]) -> Iterator[Leaf]:
+    for source in sources:
+        if not isinstance(source, tree.Join):
+            yield Leaf(source)
+            continue
+        for side, child in enumerate((source.left, source.right)):
+            for leaf in list_leaves([child]):
+                is_filtered = leaf.is_preserved and source.kind in _FILTERING_KINDS[side]
+                yield Leaf(
+                    leaf.source,
+                    leaf.is_preserved and source.kind in _PRESERVING_KINDS[side],
+                    (*leaf.join_conditions, *split_conjunction(source.condition if is_filtered else None)),
+                )
 
 
-def get_scanned_table(select: tree.Select) -> tree.TableSource | None:
-    """Return the view that is the only source of `select`."""
+def is_view(source: object) -> bool:
+    return isinstance(source, tree.TableSource) and source.conditions is not None
+
+
+def get_only_view(select: tree.Select) -> tree.TableSource | None:
     match select.sources:
-        case [tree.TableSource() as table]:
+        case [tree.TableSource() as table] if is_view(table):
             return table
     return None
 
 
-def _apply_rule(root: tree.Query, rule: Callable[[tree.Select], tree.Select]) -> tree.Query:
-    if not any(isinstance(part, tree.Select) and part is not root for part in walk_tree(root)):
-        return rule(root) if isinstance(root, tree.Select) else root
-    return copy_tree(root, lambda part: rule(part) if isinstance(part, tree.Select) else part)
+def split_equality(node: tree.Scalar | None) -> tuple[tree.Scalar, ...]:
+    """Return the operands of `node` if it is true exactly where their equality keys are equal."""
+    if not (isinstance(node, tree.FunctionCall) and node.operator == "="):
+        return ()
+    return node.arguments if is_decided_by_keys("=", node.arguments[0].type, node.arguments[-1].type) else ()
 
 
-def _find_projected_table(query: tree.Query) -> tree.TableSource | None:
-    """Return the view of which `query` is only a filter and a projection."""
-    if not isinstance(query, tree.Select) or not (table := get_scanned_table(query)):
-        return None
-    has_clauses = query.ctes or query.group_alias or query.distinct_keys or query.order
-    is_plain = is_row_function((query.outputs, query.condition), table.alias)
-    return table if is_plain and not (has_clauses or query.limit or query.offset) else None
-
-
-def _inline_ctes(root: tree.Query) -> tree.Query:
-    """Like PostgreSQL, make a subquery of a CTE that only filters and projects a view, and is read once."""
-    parts = list(walk_tree(root))
-    counts = Counter(part.name for part in parts if isinstance(part, tree.CteSource))
-    queries = {
-        part.name: part.query
-        for part in parts
-        if isinstance(part, tree.Cte) and counts[part.name] == 1 and _find_projected_table(part.query)
-    }
+def mark_views(root: tree.Query, view_oids: Collection[int]) -> tree.Query:
+    """Return `root` with a scan of all rows for each view. This alone is a valid plan."""
 
     def replace_part(part: Any) -> Any:
-        if isinstance(part, tree.CteSource) and part.name in queries:
-            return tree.QuerySource(part.alias, queries[part.name])
-        if isinstance(part, tree.Select):
-            part.ctes = [cte for cte in part.ctes if cte.name not in queries]
+        return (
+            part._replace(conditions=())
+            if isinstance(part, tree.TableSource) and part.oid in view_oids
+            else part
+        )
+
+    return copy_tree(root, replace_part)
+
+
+class RuleSet:
+    """Rewrites the query `root`, whose views are marked, without the `declined` decisions."""
+
+    def __init__(self, root: tree.Query, declined: Collection[Decision]) -> None:
+        self._root = root
+        self._declined = declined
+        self._ctes = {part.name: part for part in walk_tree(root) if isinstance(part, tree.Cte)}
+        self._materializable: dict[str, bool] = {}
+        self._rules = (
+            _merge_subqueries,
+            _group_distinct_rows,
+            _copy_key_conditions,
+            _factor_conditions,
+            self._push_conditions,
+        )
+
+    def apply_rules(self) -> tree.Query:
+        return copy_tree(self._inline_ctes(), self._rewrite_part)
+
+    def can_evaluate_first(self, part: object) -> bool:
+        """Return whether a query or a source has the same rows throughout, as a step of its own."""
+        return not is_correlated(part) and all(map(self._can_materialize, list_outer_cte_names(part)))
+
+    def _can_materialize(self, cte_name: str) -> bool:
+        if cte_name not in self._materializable:
+            cte = self._ctes[cte_name]
+            is_excluded = cte.is_recursive or ("materialize", cte_name) in self._declined
+            self._materializable[cte_name] = not is_excluded and self.can_evaluate_first(cte.query)
+        return self._materializable[cte_name]
+
+    def _rewrite_part(self, part: Any) -> Any:
+        for rule in self._rules if isinstance(part, tree.Select) else ():
+            part = rule(part)
         return part
 
-    return copy_tree(root, replace_part) if queries else root
+    def _inline_ctes(self) -> tree.Query:
+        """Make a subquery of each use of a CTE that only filters and projects a view."""
+        projections: dict[str, tree.Select] = {}
+
+        def replace_part(part: Any) -> Any:
+            if isinstance(part, tree.Cte) and isinstance(part.query, tree.Select):
+                query = _merge_subqueries(self._push_conditions(_merge_subqueries(part.query)))
+                if (table := _find_projected_view(query)) and not list_subqueries(table.conditions):
+                    projections[part.name] = query
+            elif isinstance(part, tree.CteSource) and part.name in projections:
+                return tree.QuerySource(
+                    part.alias, _rename_view(projections[part.name], f"{part.alias}_rows")
+                )
+            elif isinstance(part, tree.Select):
+                part.ctes = [cte for cte in part.ctes if cte.name not in projections]
+            return part
+
+        return copy_tree(self._root, replace_part) if self._ctes else self._root
+
+    def _push_conditions(self, select: tree.Select) -> tree.Select:
+        """Move each conjunct of ON and WHERE that reads only one view into that view's scan."""
+        sources, conditions = [], split_conjunction(select.condition)
+        for source in map(self._push_join_conditions, select.sources):
+            source, conditions = self._push_into_source(source, conditions)
+            sources.append(source)
+        if get_only_view(select) and find_input_aliases(conditions) == set():
+            conditions = []
+        return replace(select, sources=sources, condition=build_conjunction(conditions))
+
+    def _push_join_conditions(self, source: tree.Source) -> tree.Source:
+        if not isinstance(source, tree.Join):
+            return source
+        sides = [self._push_join_conditions(source.left), self._push_join_conditions(source.right)]
+        conditions = split_conjunction(source.condition)
+        for index in (index for index in (0, 1) if source.kind in _FILTERING_KINDS[index]):
+            sides[index], conditions = self._push_into_source(sides[index], conditions)
+        return tree.Join(source.kind, sides[0], sides[1], build_conjunction(conditions))
+
+    def _push_into_source(
+        self, source: tree.Source, conditions: list[tree.Scalar]
+    ) -> tuple[tree.Source, list[tree.Scalar]]:
+        """Also return the remaining conditions. A constant one is in both, since it can guard later ones."""
+        if isinstance(source, tree.Join):
+            sides = [source.left, source.right]
+            for index in (index for index in (0, 1) if source.kind in _PRESERVING_KINDS[index]):
+                sides[index], conditions = self._push_into_source(sides[index], conditions)
+            return source._replace(left=sides[0], right=sides[1]), conditions
+        if not isinstance(source, tree.TableSource) or source.conditions is None:
+            return source, conditions
+        pushed, remaining = list(source.conditions), []
+        for condition in conditions:
+            aliases = find_input_aliases(condition, allows_subqueries=True)
+            if aliases == {source.alias} and all(map(self._is_evaluable, list_subqueries(condition))):
+                pushed.append(condition)
+                continue
+            remaining.append(condition)
+            implied = (
+                condition
+                if is_row_function(condition, "")
+                else _find_implied_condition(condition, source.alias)
+            )
+            pushed += _copy_nodes([implied] if implied else [])
+        return source._replace(conditions=tuple(pushed)), remaining
+
+    def _is_evaluable(self, subquery: tree.Subquery) -> bool:
+        """Return whether a step can turn `subquery` into a constant, or into a list of keys."""
+        if subquery.kind == "SCALAR":
+            has_form = not is_float_array(subquery.type)
+        else:
+            operands = split_equality(subquery.test) if subquery.kind == "ANY" else ()
+            has_form = bool(operands) and is_row_function(operands[1], subquery.alias)
+        is_declined = ("inline", subquery.alias) in self._declined
+        return has_form and not is_declined and self.can_evaluate_first(subquery.query)
 
 
-def _merge_subquery(select: tree.Select) -> tree.Select:
+def _find_projected_view(query: tree.Query) -> tree.TableSource | None:
+    """Return the scan of which `query` is only a projection."""
+    if not isinstance(query, tree.Select) or not (table := get_only_view(query)):
+        return None
+    has_clauses = query.ctes or query.condition or query.group_alias or query.distinct_keys or query.order
+    is_plain = not (has_clauses or query.limit or query.offset)
+    return table if is_plain and is_row_function(query.outputs, table.alias) else None
+
+
+def _rename_view(select: tree.Select, alias: str) -> tree.Select:
+    """Return a copy in which the only source has `alias`."""
+    table = get_only_view(select)
+    assert table
+    return rename_source(select, table.alias, alias)
+
+
+def rename_source(root: Any, old_alias: str, alias: str) -> Any:
+    def replace_part(part: Any) -> Any:
+        if getattr(part, "alias", None) != old_alias:
+            return part
+        return (
+            part._replace(alias=alias) if isinstance(part, tree.TableSource) else replace(part, alias=alias)
+        )
+
+    return copy_tree(root, replace_part)
+
+
+def _merge_subqueries(select: tree.Select) -> tree.Select:
     """Let `select` read a view directly, in place of a subquery that only filters and projects it."""
-    match select.sources:
-        case [tree.QuerySource(alias, tree.Select() as inner)] if table := _find_projected_table(inner):
-            pass
-        case _:
-            return select
-    uses = [
-        part
-        for part in walk_tree(select)
-        if isinstance(part, tree.ColumnReference | tree.WholeRow) and part.alias == alias
-    ]
-    indexes = [use.index if isinstance(use, tree.ColumnReference) else -1 for use in uses]
-    if select.numbered_aliases or min(indexes, default=0) < 0:
-        return select
-    if sum(1 for index in indexes for _ in walk_tree(inner.outputs[index])) > _MAX_INLINED_NODE_COUNT:
-        return select
-    merged = _substitute_columns(replace(select, sources=[]), alias, inner.outputs)
-    return replace(merged, sources=[table], condition=build_conjunction(inner.condition, merged.condition))
+    merged: dict[str, tree.Select] = {}
+    for source, is_preserved, _ in list_leaves(select.sources):
+        if not (isinstance(source, tree.QuerySource) and _find_projected_view(source.query)):
+            continue
+        assert isinstance(source.query, tree.Select)
+        indexes = [
+            part.index if isinstance(part, tree.ColumnReference) else tree.ROW_NUMBER_INDEX
+            for part in walk_tree(select)
+            if isinstance(part, tree.ColumnReference | tree.WholeRow) and part.alias == source.alias
+        ]
+        if source.alias in select.numbered_aliases or tree.ROW_NUMBER_INDEX in indexes:
+            continue
+        outputs = [source.query.outputs[index] for index in indexes]
+        # On a row that an outer join pads with NULLs, only a column is known to be NULL.
+        is_valid = is_preserved or all(isinstance(output, tree.ColumnReference) for output in outputs)
+        if is_valid and sum(1 for output in outputs for _ in walk_tree(output)) <= _MAX_INLINED_NODE_COUNT:
+            merged[source.alias] = _rename_view(source.query, source.alias)
+
+    def replace_part(part: Any) -> Any:
+        if isinstance(part, tree.ColumnReference) and part.alias in merged:
+            return _copy_nodes(merged[part.alias].outputs[part.index])
+        return (
+            merged[part.alias].sources[0]
+            if isinstance(part, tree.QuerySource) and part.alias in merged
+            else part
+        )
+
+    return copy_tree(select, replace_part) if merged else select
 
 
 def _group_distinct_rows(select: tree.Select) -> tree.Select:
-    """Turn DISTINCT into GROUP BY."""
-    table, keys = get_scanned_table(select), select.distinct_keys
-    values = {*select.outputs, *(key.value for key in select.order)}
-    if (
-        not (table and keys and values <= set(keys))
-        or select.group_alias
-        or not is_row_function(keys, table.alias)
-    ):
+    """Turn DISTINCT into GROUP BY, which a scan can compute."""
+    keys, values = select.distinct_keys, {*select.outputs, *(key.value for key in select.order)}
+    if not keys or select.group_alias or select.window_calls or not values <= set(keys):
         return select
-    if any(key.type.name == "record" or key.type.category == "C" for key in keys):
-        return select  # A row loses its fields in a group's key.
-    alias = f"{table.alias}_groups"
+    views = [leaf.source for leaf in list_leaves(select.sources) if is_view(leaf.source)]
+    # A row loses its fields in a group's key.
+    has_row = any(key.type.name == "record" or key.type.category == "C" for key in keys)
+    if has_row or not any(is_row_function(keys, view.alias) for view in views):
+        return select
+    alias = f"{views[0].alias}_groups"
     columns = {key: tree.ColumnReference(key.type, alias, index) for index, key in enumerate(keys)}
     return replace(
         select,
@@ -129,54 +286,80 @@ def _group_distinct_rows(select: tree.Select) -> tree.Select:
 
 def _copy_key_conditions(select: tree.Select) -> tree.Select:
     """Like PostgreSQL, apply the parts of HAVING that read only keys before any aggregate can fail."""
-    if not (get_scanned_table(select) and select.group_alias and select.group_keys) or select.grouping_sets:
+    keys = select.group_keys
+    if not (select.having and keys) or select.grouping_sets or find_input_aliases(keys) is None:
         return select
-    parts = [part for part in split_conjunction(select.having) if is_row_function(part, select.group_alias)]
-    conditions = _substitute_columns(parts, select.group_alias, select.group_keys)
-    return replace(select, condition=build_conjunction(select.condition, *conditions))
-
-
-def _push_into_scan(select: tree.Select) -> tree.Select:
-    """Move WHERE into the scan, and then the grouping or the limit."""
-    if not (table := get_scanned_table(select)):
-        return select
-    inputs = (select.condition, select.group_keys)
-    if not is_row_function(inputs, table.alias) or select.numbered_aliases:
-        raise NotCoveredError("a condition or a key has a subquery, a volatile call or an outer column")
-    if select.grouping_sets is not None or select.volatile_aggregates:
-        raise NotCoveredError("the query has grouping sets, or an aggregate of a volatile call")
-    scan = tree.Scan(select.condition)
-    if select.group_alias:
-        scan = scan._replace(output="groups")
-    elif select.limit and not (select.distinct_keys or select.has_ties):
-        is_plain = is_row_function((select.outputs, select.order, select.limit, select.offset), table.alias)
-        scan = scan._replace(output="top rows" if is_plain else "rows")
-    return replace(select, sources=[table._replace(scan=scan)], condition=None)
-
-
-_RULES = (_merge_subquery, _group_distinct_rows, _copy_key_conditions, _push_into_scan)
-
-
-def _check_coverage(root: tree.Query) -> None:
-    """Rows that reach a join or a subquery's test may need the reductions that only the text planner has."""
-    [table] = [part for part in walk_tree(root) if isinstance(part, tree.TableSource)]
-    if table.scan and table.scan.output == "groups":
-        return
-    while isinstance(root, tree.Select) and len(root.sources) == 1:
-        if isinstance(source := root.sources[0], tree.TableSource):
-            return
-        if not isinstance(source, tree.QuerySource) or _find_projected_table(source.query):
-            break
-        root = source.query
-    raise NotCoveredError("the view's rows reach a join, a set operation or a subquery")
-
-
-def _substitute_columns(root: Any, alias: str, values: tuple[tree.Scalar, ...]) -> Any:
-    """Each use gets a copy of the value, since the emitter evaluates a shared node once."""
 
     def replace_part(part: Any) -> Any:
-        if isinstance(part, tree.ColumnReference) and part.alias == alias:
-            return copy_tree(values[part.index], lambda item: item)
-        return part
+        is_key = isinstance(part, tree.ColumnReference) and part.alias == select.group_alias
+        return _copy_nodes(keys[part.index]) if is_key else part
 
-    return copy_tree(root, replace_part)
+    parts = [part for part in split_conjunction(select.having) if find_input_aliases(part) is not None]
+    conditions = [*split_conjunction(select.condition), *copy_tree(parts, replace_part)]
+    return replace(select, condition=build_conjunction(conditions))
+
+
+def _factor_conditions(select: tree.Select) -> tree.Select:
+    """Turn `(a AND b) OR (a AND c)` into `a AND (b OR c)`, so that `a` can be a filter or a join's key."""
+
+    def factor_source(source: tree.Source) -> tree.Source:
+        if not isinstance(source, tree.Join):
+            return source
+        left, right = factor_source(source.left), factor_source(source.right)
+        return tree.Join(source.kind, left, right, _factor_condition(source.condition))
+
+    return replace(
+        select,
+        sources=list(map(factor_source, select.sources)),
+        condition=_factor_condition(select.condition),
+    )
+
+
+def _factor_condition(condition: tree.Scalar | None) -> tree.Scalar | None:
+    factors: list[tree.Scalar] = []
+    for conjunct in split_conjunction(condition):
+        branches = [split_conjunction(branch) for branch in split_conjunction(conjunct, _OR)]
+        if len(branches) == 1:
+            factors.append(conjunct)
+            continue
+        common = {describe_tree(part): part for part in branches[0] if _is_safe_to_move(part)}
+        for branch in branches[1:]:
+            descriptions = set(map(describe_tree, branch)) if common else ()
+            common = {key: part for key, part in common.items() if key in descriptions}
+        if not common:
+            factors.append(conjunct)
+            continue
+        rests = [
+            build_conjunction([part for part in branch if describe_tree(part) not in common])
+            for branch in branches
+        ]
+        factors += common.values()
+        factors += split_conjunction(
+            build_conjunction(list(filter(None, rests)), _OR) if all(rests) else None
+        )
+    return build_conjunction(factors)
+
+
+def _find_implied_condition(condition: tree.Scalar, alias: str) -> tree.Scalar | None:
+    """Return `a OR c` for `(a AND b) OR (c AND d)`, if only `a` and `c` read just the source `alias`."""
+    branches = [
+        build_conjunction(
+            [
+                part
+                for part in split_conjunction(branch)
+                if find_input_aliases(part) == {alias} and not can_fail(part)
+            ]
+        )
+        for branch in split_conjunction(condition, _OR)
+    ]
+    return build_conjunction(list(filter(None, branches)), _OR) if all(branches) else None
+
+
+def _is_safe_to_move(node: tree.Scalar) -> bool:
+    """Return whether `node` reads a column, and cannot fail on a row that an earlier operand excludes."""
+    return bool(find_input_aliases(node)) and not can_fail(node)
+
+
+def _copy_nodes(root: Any) -> Any:
+    """Each use of an expression gets a copy, since the emitter evaluates a shared node once."""
+    return copy_tree(root, lambda part: part)

@@ -2,7 +2,7 @@
 
 import functools
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -15,10 +15,14 @@ from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier, quote_literal
 from crossfeed.serving.errors import SqlError, SqlState, limit_nesting
 from crossfeed.serving.planning import syntax
+from crossfeed.serving.planning.array_functions import MAX_ROW_COUNT
 from crossfeed.serving.planning.carried_values import build_carried_value, build_restored_value, is_carried
+from crossfeed.serving.planning.finishing import compile_finish, evaluate_values
+from crossfeed.serving.planning.placeholders import replace_placeholders
 from crossfeed.serving.planning.plan import (
     Decision,
     EvaluationRequest,
+    Finish,
     JoinRequest,
     Placement,
     QueryPlan,
@@ -26,9 +30,8 @@ from crossfeed.serving.planning.plan import (
     ScanRequest,
 )
 from crossfeed.serving.planning.planner import QueryPlanner
-from crossfeed.serving.planning.projection import MAX_ROW_COUNT, match_projection
-from crossfeed.serving.planning.shapes import replace_placeholders, split_literals
 from crossfeed.serving.planning.top_groups import MIN_GROUP_COUNT, match_top_groups
+from crossfeed.serving.scan.requests import Value
 from crossfeed.serving.sql.functions import FunctionClasses
 
 MAX_KEY_COUNT = 10_000
@@ -37,12 +40,41 @@ _MAX_TABLE_BYTES = 64 * 2**20
 _MAX_CACHED_LENGTH = 50_000
 
 
+PlanBuilder = Callable[[Placement, frozenset[Decision]], QueryPlan]
+"""Plans one query for a placement, without the declined decisions."""
+
+
+class StepDeclinedError(Exception):
+    """The query must be planned again without the decision of the step at `step_index`."""
+
+    def __init__(self, step_index: int) -> None:
+        super().__init__(f"step {step_index} was declined")
+        self.step_index = step_index
+
+
+def run_with_replanning(
+    build_plan: Callable[[frozenset[Decision]], QueryPlan], run_plan: Callable[[QueryPlan], str]
+) -> str:
+    """Return the result of `run_plan` for the first plan of which no step is declined."""
+    declined: frozenset[Decision] = frozenset()
+    while True:
+        plan = build_plan(declined)
+        try:
+            return run_plan(plan)
+        except StepDeclinedError as error:
+            if (decision := plan.steps[error.step_index].decision) in declined:
+                raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, "a column has an unsupported type") from None
+            declined |= {decision}
+
+
 class PlanRunner(ABC):
     """Runs one query. The results of its steps are tables of `cursor`, which can be read until `close`.
 
     Attributes:
-        explanations: A line of EXPLAIN for each scan.
+        explanations: A line of EXPLAIN for each scan, if `explains` is set.
     """
+
+    explains = False
 
     def __init__(
         self,
@@ -54,67 +86,57 @@ class PlanRunner(ABC):
     ) -> None:
         self.explanations: list[str] = []
         self._connection = cursor
-        self._planner_arguments = (tuple(view_columns.items()), functions, placement)
+        self._view_columns = tuple(view_columns.items())
+        self._functions = functions
+        self._placement = placement
         self._check_canceled = check_canceled
         self._results: dict[Request, str | None] = {}
         self._final_step: tuple[QueryPlan, dict[str, str]] | None = None
         self._has_joins = False
+        # By the SQL of a scan's result: its rows, and its columns as values of those.
+        self._direct_results: dict[str, tuple[Any, Sequence[Value]]] = {}
+        self._finish: tuple[Finish, str] | None = None
         self._table_names: list[str] = []
         self._unregistered_tables: dict[str, Any] = {}
 
-    def run_steps(self, sql: str, is_generated: bool) -> str:
-        """Return SQL that computes the result of the valid query `sql` from the results of the steps.
-
-        `is_generated` promises that every output has an alias, and that equal expressions have equal text.
-        """
-        sql = self.prepare_steps(sql, is_generated)
-        self.register_tables()
-        return sql
-
-    def prepare_steps(self, sql: str, is_generated: bool) -> str:
-        """Like `run_steps`, but DuckDB can run the result only after `register_tables`."""
-        shape, literals = split_literals(sql) if is_generated else (sql, {})
-        build_plan = _build_cached_plan if len(shape) <= _MAX_CACHED_LENGTH else _build_plan
-        declined: frozenset[Decision] = frozenset()
+    def plan_text(self, sql: str, placement: Placement, declined: frozenset[Decision]) -> QueryPlan:
+        """With the valid query `sql`, which is in DuckDB's dialect, this is a `PlanBuilder`."""
+        build_plan = _build_cached_plan if len(sql) <= _MAX_CACHED_LENGTH else _build_plan
         with limit_nesting():
-            while True:
-                plan, texts = build_plan(shape, *self._planner_arguments, declined), dict(literals)
-                if (decision := self._run_steps(plan, texts)) is None:
-                    return replace_placeholders(plan.sql, texts)
-                if decision in declined:
-                    raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, "a column has an unsupported type")
-                declined |= {decision}
+            return build_plan(sql, self._view_columns, self._functions, placement, declined)
 
-    def prepare_plan(self, plan: QueryPlan) -> str:
-        """Like `prepare_steps`, for a plan of which no step can be declined."""
-        texts: dict[str, str] = {}
-        with limit_nesting():
-            decision = self._run_steps(plan, texts)
-        assert decision is None
-        return replace_placeholders(plan.sql, texts)
+    def run_query(self, build_plan: PlanBuilder) -> str:
+        """Run the steps of a query, and return SQL for its result. That needs `register_tables`."""
+        return run_with_replanning(functools.partial(build_plan, self._placement), self.run_steps)
 
-    def _run_steps(self, plan: QueryPlan, texts: dict[str, str]) -> Decision | None:
-        """Add the result of each step to `texts`. Return the decision of the first that is declined."""
+    def run_steps(self, plan: QueryPlan) -> str:
+        """Like `run_query`, for one plan. Raises StepDeclinedError."""
         if plan.has_joins and not self._has_joins:
             self._has_joins = True
             set_range_joins(self._connection, is_enabled=not plan.has_semijoins)
-        for step in plan.steps:
-            self._final_step = (plan, texts) if step is plan.steps[-1] else None
-            request = replace_placeholders(step.request, texts) if texts else step.request
-            if (text := self._run_request(request)) is None:
-                return step.decision
-            texts[step.placeholder] = text
-        return None
+        texts: dict[str, str] = {}
+        with limit_nesting():
+            for index, step in enumerate(plan.steps):
+                self._final_step = (plan, texts) if step is plan.steps[-1] else None
+                request = replace_placeholders(step.request, texts) if texts else step.request
+                if (text := self._run_request(request)) is None:
+                    raise StepDeclinedError(index)
+                texts[step.placeholder] = text
+        self._finish = (plan.finish, texts[plan.steps[-1].placeholder][1:-1]) if plan.finish else None
+        return replace_placeholders(plan.sql, texts)
 
-    def project_rows(self, sql: str) -> list[pa.Array] | None:
-        """Return the result columns of the `sql` from `run_steps`, if they are small and need no DuckDB."""
-        projection = match_projection(sql) if len(sql) <= _MAX_CACHED_LENGTH else None
-        if not projection or (rows := self._unregistered_tables.get(projection.table_name)) is None:
+    def finish_rows(self) -> list[pa.Array] | None:
+        """Return the result columns of the plan that has run, if they are small and need no DuckDB."""
+        if not self._finish:
             return None
-        if projection.is_grouped and not isinstance(rows, pa.Table):  # Such a stream is rarely short.
+        finish, scan_sql = self._finish
+        if not (scan_sql in self._direct_results and (finisher := compile_finish(finish))):
             return None
-        batch = read_small_result(rows, projection.max_row_count)
-        return None if batch is None else projection.evaluate(batch)
+        rows, outputs = self._direct_results[scan_sql]
+        if (batch := _read_small_result(rows, finisher.max_row_count)) is None:
+            return None
+        arrays = evaluate_values(outputs, batch)
+        return arrays and finisher.evaluate_rows(dict(zip(finish.column_names, arrays, strict=True)))
 
     def register_tables(self) -> None:
         while self._unregistered_tables:
@@ -157,7 +179,7 @@ class PlanRunner(ABC):
         placeholder = plan.steps[-1].placeholder
         sql = replace_placeholders(plan.sql, texts | {placeholder: f"({scan_sql})"})
         is_matchable = placeholder in plan.sql and " LIMIT " in sql and len(sql) <= _MAX_CACHED_LENGTH
-        top = is_matchable and match_top_groups(sql, self._planner_arguments[1].not_row_wise)
+        top = is_matchable and match_top_groups(sql, self._functions.not_row_wise)
         return top.filter_groups(groups) if top else groups
 
     def _bind_query(self, sql: str) -> list[Column] | None:
@@ -233,7 +255,7 @@ class PlanRunner(ABC):
         return f"SELECT {', '.join(outputs)} FROM {table_name} r"
 
 
-def read_small_result(rows: Any, limit: int | None) -> pa.RecordBatch | None:
+def _read_small_result(rows: Any, limit: int | None) -> pa.RecordBatch | None:
     """Return the first `limit` rows of a step's table or stream, unless they are too many for Arrow."""
     batches, row_count, byte_count = [], 0, 0
     for batch in rows.to_batches() if isinstance(rows, pa.Table) else rows.read_batches():

@@ -9,7 +9,6 @@ import json
 import re
 from collections.abc import Callable, Collection, Sequence
 
-from crossfeed.model.exact.quotients import QUOTIENT_FUNCTION
 from crossfeed.model.types import quote_identifier, quote_literal
 from crossfeed.serving.admission import check_cancellation
 from crossfeed.serving.planning import syntax
@@ -41,15 +40,6 @@ _OPERATORS_BY_TYPE: dict[str, Operator] = {
     "CONJUNCTION_OR": "OR",
 }
 _ARITHMETIC_OPERATORS: dict[str | None, Operator] = {"+": "+", "-": "-", "*": "*", "//": "//", "%": "%"}
-# Float arithmetic with a test for overflow. The kernel may omit it, as it accepts only bounded operands.
-_CHECKED_ARITHMETIC = re.compile(
-    r"\(lambda x, y: CASE +WHEN \(\(isinf\((\(x ([-+*]) y\))\) AND isfinite\(x\) AND isfinite\(y\)\)\) "
-    r"THEN \(CAST\(CAST\('[^']*' AS BOOLEAN\) AS NULL\)\) ELSE \1 END\)"
-)
-_CHECKED_SUMMAND = re.compile(
-    r"\(lambda x: CASE +WHEN \(\(isfinite\(x\) AND \(\(x > (1e140|1e290)\) OR \(x < \(-\1\)\)\)\)\) "
-    r"THEN \(CAST\(CAST\('[^']*' AS BOOLEAN\) AS NULL\)\) ELSE x END\)"
-)
 _UNARY_OPERATORS: dict[str | None, Operator] = {
     "isinf": "isinf",
     "signbit": "signbit",
@@ -116,8 +106,6 @@ class ValueConverter:
         if not any(isinstance(item, _OpenCall) for item in operands) and (
             call := _lower_node(node, operands)
         ):
-            return call
-        if name == "invoke" and (call := _lower_checked_arithmetic(operands)):
             return call
         is_cast = node_class == "CAST" and not node["try_cast"]
         call = _build_call(_format_template(json.dumps(skeleton)), operands, "CAST" if is_cast else "")
@@ -191,20 +179,6 @@ def _build_infix(operator: Operator, operands: Sequence[Value]) -> Value:
     return _build_call(f"({{0}} {operator} {{1}})", halves, operator)
 
 
-def _lower_checked_arithmetic(operands: list[Value]) -> Call | None:
-    """`operands` are those of `invoke`."""
-    match operands:
-        case [_OpenCall(template), left, right] if _OpenCall not in (type(left), type(right)):
-            if match := _CHECKED_ARITHMETIC.fullmatch(template.replace('"', "")):
-                return _build_call(
-                    f"invoke({template}, {{0}}, {{1}})", [left, right], _ARITHMETIC_OPERATORS[match[2]]
-                )
-        case [_OpenCall(template), value] if type(value) is not _OpenCall:
-            if _CHECKED_SUMMAND.fullmatch(template.replace('"', "")):
-                return _build_call(f"invoke({template}, {{0}})", [value], "SUMMAND")
-    return None
-
-
 def _lower_node(node: Node, operands: list[Value]) -> Value | None:
     """Return `node` in terms of the kernel's operators."""
     node_type, name = node["type"], syntax.get_function_name(node)
@@ -217,8 +191,6 @@ def _lower_node(node: Node, operands: list[Value]) -> Value | None:
         return is_null if node_type == "OPERATOR_IS_NULL" else _build_call("(NOT {0})", [is_null], "NOT")
     if name in _UNARY_OPERATORS and len(operands) == 1:
         return _build_call(f"{name}({{0}})", operands, _UNARY_OPERATORS[name])
-    if name == QUOTIENT_FUNCTION and len(operands) == 3:
-        return _build_call(f"{name}({{0}}, {{1}}, {{2}})", operands, "QUOTIENT")
     if node_type == "OPERATOR_NOT":
         return _build_call("(NOT {0})", operands, "NOT")
     if node_type == "COMPARE_BETWEEN" and len(format_value(operands[0])) <= MAX_REPEATED_LENGTH:

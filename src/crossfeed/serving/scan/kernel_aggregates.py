@@ -119,7 +119,11 @@ def build_result_column(index: int) -> InputColumn:
 
 
 def build_cast(value: Value, sql_type: str) -> Call:
-    return Call(f"CAST({{0}} AS {escape_braces(sql_type)})", (value,), "CAST", sql_type=sql_type)
+    """Only a type that Arrow has, or `HUGEINT`, is stated."""
+    is_stated = sql_type in (get_carried_type(sql_type), "HUGEINT")
+    return Call(
+        f"CAST({{0}} AS {escape_braces(sql_type)})", (value,), "CAST", sql_type=sql_type if is_stated else ""
+    )
 
 
 def parse_quantile(call: AggregateCall) -> Aggregate:

@@ -10,9 +10,8 @@ import pyarrow as pa
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.types import get_carried_type
 from crossfeed.serving.errors import SqlError, translate_query_errors
-from crossfeed.serving.planning.finishing import compile_finish, evaluate_values
-from crossfeed.serving.planning.plan import Finish, JoinedRows, JoinRequest, ScanRequest, format_value
-from crossfeed.serving.planning.runner import PlanRunner, read_small_result
+from crossfeed.serving.planning.plan import JoinedRows, JoinRequest, ScanRequest, format_value
+from crossfeed.serving.planning.runner import PlanRunner
 from crossfeed.serving.scan.joins import JoinReducer
 from crossfeed.serving.scan.kernel_aggregates import AggregateLowering, build_cast, build_result_column
 from crossfeed.serving.scan.operands import UnsupportedError
@@ -57,7 +56,6 @@ class LocalQuery(PlanRunner):
         self._open_scan = open_scan
         self._streams: list[RowStream] = []
         self._reducer = JoinReducer(self._open_scan)
-        self._direct_result: tuple[pa.Table | RowStream, list[Value]] | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -69,16 +67,6 @@ class LocalQuery(PlanRunner):
             if stream.error and isinstance(error, Exception):
                 with translate_query_errors():
                     raise stream.error
-
-    def finish_rows(self, finish: Finish) -> list[pa.Array] | None:
-        """Return the result columns of the prepared plan, if its scan's rows are few and need no DuckDB."""
-        if not (self._direct_result and (finisher := compile_finish(finish))):
-            return None
-        rows, outputs = self._direct_result
-        if (batch := read_small_result(rows, finisher.max_row_count)) is None:
-            return None
-        arrays = evaluate_values(outputs, batch)
-        return arrays and finisher.evaluate_rows(dict(zip(finish.column_names, arrays, strict=True)))
 
     def _reduce_tables(self, request: JoinRequest) -> None:
         self._reducer.reduce_tables(request)
@@ -96,9 +84,10 @@ class LocalQuery(PlanRunner):
         if not sql and request.kind == "partial groups":
             return None
         method = "aggregated by the kernel" if sql else "read as a stream"
-        self.explanations.append(
-            f"at most {scan.max_row_count} rows {method}: {request.format_select(request.view_name)}"
-        )
+        if self.explains:
+            self.explanations.append(
+                f"at most {scan.max_row_count} rows {method}: {request.format_select(request.view_name)}"
+            )
         return sql or self._read_rows(msgspec.structs.replace(request, conditions=scan.residuals), scan)
 
     def _aggregate_rows(self, request: ScanRequest, scan: ViewScan) -> str | None:
@@ -127,7 +116,8 @@ class LocalQuery(PlanRunner):
             return None
         groups = groups if groups.column(0).num_chunks == 1 else filter_groups(groups)
         self._register_table(groups)
-        self._direct_result = None if condition else (groups, outputs)
+        if not condition:
+            self._direct_results[sql] = (groups, outputs)
         return sql
 
     def _read_rows(self, request: ScanRequest, scan: ViewScan) -> str:
@@ -164,10 +154,12 @@ class LocalQuery(PlanRunner):
         self._streams.append(scan.read_rows(list(indexes), top))
         outputs = [read_column(value) for value in request.values if isinstance(value, InputColumn)]
         is_direct = request.kind == "rows" and not request.conditions and len(outputs) == len(request.values)
-        self._direct_result = (self._streams[-1], outputs) if is_direct else None
         if self._has_joins:
             self._streams[-1].estimated_row_count = scan.row_count * (_FILTER_FACTOR if scan.residuals else 1)
-        return request.format_select(self._register_table(self._streams[-1]), format_operand)
+        sql = request.format_select(self._register_table(self._streams[-1]), format_operand)
+        if is_direct:
+            self._direct_results[sql] = (self._streams[-1], outputs)
+        return sql
 
 
 def _restore_type(index: int, sql_type: str) -> Value:

@@ -22,9 +22,7 @@ _HOURLY_PART = re.compile(
     rf"""CAST\({_LOCAL_TIME} AS "?DATE"?\)"""
     rf"""|\b(?:{_HOURLY_UNIT}|dayofweek|dayofyear|dayname|monthname)"?\({_LOCAL_TIME}\)"""
     rf"|\bdate_(?:trunc|part)\('(?:{_HOURLY_UNIT})', {_LOCAL_TIME}\)"
-    rf"|\bstrftime\({_LOCAL_TIME}, '(?:[^%']|%-?(?-i:[aAbBdGHIjmpuUVwWyY]))*'\)"
-    rf"""|\(epoch_us\(\{{0\}}\) - \(\("?minute"?\(({_LOCAL_TIME})\) \* 60000000\)"""
-    r""" \+ "?microsecond"?\(\1\)\)\)""",
+    rf"|\bstrftime\({_LOCAL_TIME}, '(?:[^%']|%-?(?-i:[aAbBdGHIjmpuUVwWyY]))*'\)",
     re.IGNORECASE,
 )
 
@@ -89,8 +87,7 @@ def find_hourly_call(call: Call) -> Call | None:
     if len(list_columns([call])) != 1:
         return None
     flat_call = _flatten_call(call)
-    template = flat_call.template.replace("isinf({0})", "").replace("isfinite({0})", "")
-    is_hourly = "{0}" in template and "{0}" not in _HOURLY_PART.sub("", template)
+    is_hourly = "{0}" in flat_call.template and "{0}" not in _HOURLY_PART.sub("", flat_call.template)
     return Call(flat_call.template, flat_call.arguments, "HOURLY") if is_hourly else None
 
 

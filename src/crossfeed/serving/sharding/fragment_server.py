@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
@@ -11,9 +12,11 @@ from crossfeed.cluster.transport.connection import Connection
 from crossfeed.cluster.transport.messages import Done, FragmentDone, FragmentRows, RunFragment
 from crossfeed.model.deltas import get_data_name
 from crossfeed.serving.admission import Cancellation
-from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors
-from crossfeed.serving.planning.shapes import split_literals
+from crossfeed.serving.errors import SqlError, SqlState, limit_nesting, translate_query_errors
+from crossfeed.serving.planning.plan import QueryPlan
+from crossfeed.serving.planning.runner import StepDeclinedError
 from crossfeed.serving.scan.evaluation import CursorPool
+from crossfeed.serving.sharding.fragments import DECLINED_STATE, decode_plan, list_queries
 from crossfeed.serving.sharding.snapshots import SnapshotMissingError, SnapshotPool
 from crossfeed.serving.sql.access import check_query
 from crossfeed.serving.sql.sized_cache import SizedCache
@@ -27,6 +30,13 @@ from crossfeed.storage.encoding import compress_table
 # Each waiting fragment has a thread, so that the admission queue decides their order.
 _MAX_THREAD_COUNT = 1024
 _CHECKED_SHAPE_BYTES = 16 * 2**20
+_STRING = r"'(?:[^']++|''|(?!))*+'"
+_QUOTED_TEXT = re.compile(rf'{_STRING}|"[^"]*+"')
+_SPECIAL_SYNTAX = re.compile(r"--|/\*|\$|\w'|'\s+'")
+_OPERAND = re.compile(
+    rf"""(?P<prefix> (?:[<>]?=|<>?|>|LIKE) |\bCAST\(|\(|, )(?:{_STRING}|\d++)(?=[),]| AS )"""
+    f"|{_QUOTED_TEXT.pattern}"
+)
 
 
 class FragmentServer:
@@ -77,25 +87,32 @@ class FragmentServer:
                 cancellation.allow_interrupt(cursor.interrupt),
                 self._database.create_local_query(cursor, versions, request.time_zone, cancellation) as query,
             ):
-                if FALLBACK_FUNCTION in request.sql:
+                if FALLBACK_FUNCTION.encode() in request.plan:
                     self._database.fallback_runner.attach_cancellation(cursor, cancellation)
-                key = (split_literals(request.sql)[0], request.view_name)
-                if not self._checked_shapes.get(key):
-                    check_query(cursor, request.sql, [request.view_name], self._database.system_catalog)
-                    self._checked_shapes.put(key, True, len(request.sql))
+                with limit_nesting():
+                    self._check_plan(cursor, plan := decode_plan(request.plan), request.view_name)
                 query.returns_summaries = request.returns_summaries
-                sql = query.prepare_steps(request.sql, is_generated=True)
-                if columns := query.project_rows(sql):
+                sql = query.run_steps(plan)
+                if columns := query.finish_rows():
                     return FragmentDone("complete", _encode_rows(request, columns))
                 query.register_tables()
                 relation = cursor.sql(sql)
                 return FragmentDone("complete", self._send_rows(connection, request, relation, cancellation))
+        except StepDeclinedError as error:
+            return FragmentDone("failed", error=(DECLINED_STATE, str(error.step_index), None))
         except SnapshotMissingError as error:
             return FragmentDone("lost" if error.is_lost else "unavailable")
         except SqlError as error:
             if error.state == SqlState.CANNOT_CONNECT_NOW:  # A replica may be able to answer.
                 return FragmentDone("unavailable")
             return FragmentDone("failed", error=(str(error.state), error.message, error.hint))
+
+    def _check_plan(self, cursor: duckdb.DuckDBPyConnection, plan: QueryPlan, view_name: str) -> None:
+        for sql in list_queries(plan):
+            key = (_remove_literals(sql), view_name)
+            if not self._checked_shapes.get(key):
+                check_query(cursor, sql, [view_name], self._database.system_catalog)
+                self._checked_shapes.put(key, True, len(sql))
 
     def _send_rows(
         self,
@@ -112,6 +129,13 @@ class FragmentServer:
                 if is_last:
                     return rows
                 cancellation.wait_for_coroutine(connection.request(rows, Done), self._loop)
+
+
+def _remove_literals(sql: str) -> str:
+    """Return `sql` without the literals that no check depends on, unless it has special syntax."""
+    if _SPECIAL_SYNTAX.search(_QUOTED_TEXT.sub(lambda match: match[0][0], sql)):
+        return sql
+    return _OPERAND.sub(lambda match: f"{match['prefix']}\0" if match["prefix"] else match[0], sql)
 
 
 def _encode_rows(request: RunFragment, columns: list[pa.Array]) -> FragmentRows:

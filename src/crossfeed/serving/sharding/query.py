@@ -12,24 +12,29 @@ import pyarrow as pa
 from crossfeed.cluster.transport.messages import RunFragment
 from crossfeed.columnar.arrays import get_arrays
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
-from crossfeed.model.types import get_arrow_type, get_carried_type, quote_identifier
+from crossfeed.model.types import get_arrow_type
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.planning.carried_values import (
     STATE_TYPE,
-    build_carried_value,
     build_restored_value,
     is_carried,
 )
-from crossfeed.serving.planning.plan import Placement, ScanRequest
-from crossfeed.serving.planning.runner import PlanRunner
-from crossfeed.serving.planning.syntax import VIEW_SCHEMA
-from crossfeed.serving.scan.kernel_aggregates import parse_quantile
+from crossfeed.serving.planning.placeholders import replace_placeholders
+from crossfeed.serving.planning.plan import Finish, Placement, QueryPlan, ScanRequest, format_value
+from crossfeed.serving.planning.runner import PlanBuilder, PlanRunner, StepDeclinedError, run_with_replanning
+from crossfeed.serving.scan.kernel_aggregates import build_cast, build_result_column, parse_quantile
 from crossfeed.serving.scan.local_query import NOT_SUMMARIZED_STATE
 from crossfeed.serving.scan.operands import UnsupportedError
-from crossfeed.serving.scan.requests import Call
 from crossfeed.serving.scan.summaries import count_distinct_bits, merge_windows
+from crossfeed.serving.sharding.fragments import (
+    DECLINED_STATE,
+    build_scan_fragment,
+    encode_plan,
+    format_view,
+    list_queries,
+)
 from crossfeed.serving.sharding.spool import ByteBudget, Spool
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, get_duckdb_type
 from crossfeed.serving.store.instance import create_spill_directory
@@ -40,8 +45,6 @@ _DATA_EXCEPTION_CLASS = "22"
 _MERGE_MEMORY_FACTOR = 4
 # These are the same after a conversion to Arrow and back.
 _FORWARDED_TYPES = {*NATIVE_TYPES.values(), "VARCHAR"} - {"INTERVAL", "TIME", "UUID"}
-# Values such as -0.0 and 0.0, or 1 month and 30 days, are equal, yet an expression can tell them apart.
-_TYPES_WITH_EQUAL_VARIANTS = ("FLOAT", "DOUBLE", "INTERVAL")
 
 
 class ShardedQuery(PlanRunner):
@@ -75,22 +78,38 @@ class ShardedQuery(PlanRunner):
         self._spools: list[Spool] = []
         self._slot = ExitStack()
 
-    def prepare_steps(self, sql: str, is_generated: bool) -> str:
+    def run_query(self, build_plan: PlanBuilder) -> str:
         with self._slot:
             self._acquire_slot(is_continuation=False)
-            return super().prepare_steps(sql, is_generated)
+            return super().run_query(build_plan)
 
-    def forward_query(self, sql: str, columns: Sequence[ResultColumn]) -> str | None:
-        """Run the generated `sql` whole on a node that has all rows of its view, if there is one.
+    def forward_query(self, build_plan: PlanBuilder, columns: Sequence[ResultColumn]) -> str | None:
+        """Run a whole typed plan on a node that has all rows of its view, if there is one.
 
-        Return SQL that reads the result, or None if the query must be planned here.
+        Return SQL that reads the result, or None if the query's scans must be separate fragments.
         """
-        view_columns, _, placement = self._planner_arguments
-        types = (get_duckdb_type(column.type) for column in columns)
-        if placement != "one shard" or len(view_columns) > 1 or not _FORWARDED_TYPES.issuperset(types):
+        types = [get_duckdb_type(column.type) for column in columns]
+        if (
+            self._placement != "one shard"
+            or len(self._view_columns) > 1
+            or not _FORWARDED_TYPES.issuperset(types)
+        ):
             return None
+        outputs = tuple(map(build_result_column, range(len(columns))))
+        empty_sql = f"SELECT {', '.join(f'NULL::{name} AS c{index}' for index, name in enumerate(types))}"
+
+        def run_plan(plan: QueryPlan) -> str:
+            table_name, rows = self._gather_fragment(
+                self._view_columns[0][0], plan, "groups", lambda: empty_sql
+            )
+            sql = f"SELECT {', '.join(map(format_value, outputs))} FROM {table_name} scanned"
+            self._finish = (Finish(tuple(item.name for item in outputs), None, (), 0, None, outputs), sql)
+            if isinstance(rows, pa.Table):
+                self._direct_results[sql] = (rows, outputs)
+            return sql
+
         try:
-            table_name = self._gather_fragment(view_columns[0][0], sql, "groups")
+            return run_with_replanning(partial(build_plan, "local"), run_plan)
         except SqlError as error:
             if error.state != SqlState.PROGRAM_LIMIT_EXCEEDED:
                 raise
@@ -98,7 +117,6 @@ class ShardedQuery(PlanRunner):
             return None  # The rows that it reads may be fewer than those that it returns.
         finally:
             self._slot.close()
-        return f"SELECT {', '.join(f'r.c{index}' for index in range(len(columns)))} FROM {table_name} r"
 
     def close(self) -> None:
         super().close()
@@ -106,20 +124,20 @@ class ShardedQuery(PlanRunner):
             spool.close()
 
     def _run_scan(self, request: ScanRequest) -> str | None:
-        view_sql = f"{VIEW_SCHEMA}.{quote_identifier(request.view_name)}"
+        view_sql = format_view(request.view_name)
         unfiltered_sql = msgspec.structs.replace(request, conditions=()).format_select(view_sql)
-        cache, key = self._context.translation_cache, (unfiltered_sql, self._planner_arguments[0])
+        cache, key = self._context.translation_cache, (unfiltered_sql, self._view_columns)
         if (types := cache.get(key)) is None:
             types = list(map(str, self._cursor.sql(unfiltered_sql).types))
             cache.put(key, types, len(unfiltered_sql))
         if not all(sql_type == STATE_TYPE or is_carried(sql_type) for sql_type in types):
             return None
         try:
-            sql, merge_rows = (
-                _format_fragment(request, view_sql, types),
-                partial(self._merge_rows, request, types),
+            plan, merge_rows = build_scan_fragment(request, types), partial(self._merge_rows, request, types)
+            format_sql = partial(_format_fragment, plan, view_sql)
+            table_name, rows = self._gather_fragment(
+                request.view_name, plan, request.kind, format_sql, merge_rows
             )
-            table_name = self._gather_fragment(request.view_name, sql, request.kind, merge_rows)
         except UnsupportedError:
             return None
         except SqlError as error:
@@ -138,7 +156,13 @@ class ShardedQuery(PlanRunner):
         type_source = (
             f" LEFT JOIN (FROM ({unfiltered_sql}) LIMIT 0) typed ON false" if STATE_TYPE in types else ""
         )
-        return f"SELECT {', '.join(outputs)} FROM {table_name} r{type_source}"
+        sql = f"SELECT {', '.join(outputs)} FROM {table_name} r{type_source}"
+        if isinstance(rows, pa.Table):
+            self._direct_results[sql] = (
+                rows,
+                [build_cast(build_result_column(index), name) for index, name in enumerate(types)],
+            )
+        return sql
 
     def _merge_rows(self, request: ScanRequest, types: list[str], spool: Spool) -> pa.Table:
         """Replace each summary by the result of its group. Raises UnsupportedError."""
@@ -161,26 +185,38 @@ class ShardedQuery(PlanRunner):
         return pa.table(arrays, rows.column_names)
 
     def _gather_fragment(
-        self, view_name: str, sql: str, kind: str, merge_rows: Callable[[Spool], pa.Table] = Spool.read_table
-    ) -> str:
-        """`kind` is as in `ScanRequest`. `merge_rows` applies to summarized groups."""
+        self,
+        view_name: str,
+        plan: QueryPlan,
+        kind: str,
+        format_sql: Callable[[], str],
+        merge_rows: Callable[[Spool], pa.Table] = Spool.read_table,
+    ) -> tuple[str, pa.Table | Spool]:
+        """Return the name and the rows of the result. Raises StepDeclinedError.
+
+        `kind` is as in `ScanRequest`. `format_sql` returns a query with the result's columns, for a dry run.
+        `merge_rows` applies to summarized groups.
+        """
         started_at = time.monotonic()
         if self._is_dry_run:
-            rows = self._cursor.sql(sql).limit(0).to_arrow_table()
+            rows = self._cursor.sql(format_sql()).limit(0).to_arrow_table()
         else:
-            spool = self._gather_rows(view_name, sql, kind)
+            spool = self._gather_rows(view_name, plan, kind)
             table = merge_rows(spool) if kind == "summarized groups" else spool.small_table
             rows = spool if table is None else table
         table_name = self._register_table(rows)
         duration = "" if self._is_dry_run else f" ({time.monotonic() - started_at:.3f} s)"
-        self.explanations.append(f"{table_name}, from every shard{duration}: {sql}")
-        return table_name
+        if self.explains:
+            self.explanations.append(
+                f"{table_name}, from every shard{duration}: {'; '.join(list_queries(plan))}"
+            )
+        return table_name, rows
 
     def _acquire_slot(self, is_continuation: bool) -> None:
         queue = self._context.database.query_queue
         self._slot.enter_context(queue.hold_slot(self._cancellation, is_continuation))
 
-    def _gather_rows(self, view_name: str, sql: str, kind: str) -> Spool:
+    def _gather_rows(self, view_name: str, plan: QueryPlan, kind: str) -> Spool:
         query_nodes, snapshot_id = self._context.query_nodes, self._views[view_name].status.snapshot_id
         assert query_nodes is not None and snapshot_id is not None
         create_spill_directory(self._context.database.cache_directory)
@@ -189,37 +225,24 @@ class ShardedQuery(PlanRunner):
         fragment = RunFragment(
             view_name,
             snapshot_id,
-            sql,
+            encode_plan(plan),
             self._time_zone,
             self._cancellation.user_name,
             returns_summaries=kind == "summarized groups",
         )
         self._slot.close()
         gathering = query_nodes.gather_rows(fragment, spool, needs_one_shard=kind == "groups")
-        self._cancellation.wait_for_coroutine(gathering, self._context.loop)
+        try:
+            self._cancellation.wait_for_coroutine(gathering, self._context.loop)
+        except SqlError as error:
+            if error.state == DECLINED_STATE:
+                raise StepDeclinedError(int(error.message)) from None
+            raise
         self._acquire_slot(is_continuation=True)
         return spool
 
 
-def _format_fragment(request: ScanRequest, view_sql: str, types: list[str]) -> str:
-    """Return SQL for the result of `request`, whose columns have `types`, as flat Arrow columns."""
-    texts = tuple(
-        Call("CAST({0} AS VARCHAR)", (value,))
-        for value, sql_type in zip(request.values, types, strict=False)
-        if request.kind in ("partial groups", "summarized groups")
-        and any(name in sql_type for name in _TYPES_WITH_EQUAL_VARIANTS)
-    )
-    if texts and request.kind == "summarized groups":
-        raise UnsupportedError
-    sql = msgspec.structs.replace(request, values=texts + request.values).format_select(view_sql)
-    if not texts and all(get_carried_type(sql_type) == sql_type for sql_type in types):
-        return sql
-    carried_types = ["VARCHAR" if sql_type == STATE_TYPE else sql_type for sql_type in types]
-    for index, call in enumerate(request.aggregates, len(request.values)):
-        if call.is_summarized and request.kind == "summarized groups":
-            carried_types[index] = "BLOB"
-    outputs = [
-        f"{build_carried_value(f'r.c{len(texts) + index}', sql_type)} AS c{index}"
-        for index, sql_type in enumerate(carried_types)
-    ]
-    return f"SELECT {', '.join(outputs)} FROM ({sql}) r"
+def _format_fragment(plan: QueryPlan, view_sql: str) -> str:
+    [(placeholder, request, _)] = plan.steps
+    assert isinstance(request, ScanRequest)
+    return replace_placeholders(plan.sql, {placeholder: f"({request.format_select(view_sql)})"})

@@ -1,8 +1,8 @@
 """Decides where a session's query runs, and builds its DuckDB SQL.
 
 In PostgreSQL's dialect, DuckDB never gets the client's text. The private PostgreSQL analyzes it, and runs it
-if it reads no view. Otherwise `emitter` translates the analyzed tree. In DuckDB's dialect, only the catalog
-queries of drivers and tools go to PostgreSQL, and `access` checks all others.
+if it reads no view. Otherwise `planning.typed_planner` plans the analyzed tree. In DuckDB's dialect, only the
+catalog queries of drivers and tools go to PostgreSQL, and `access` checks all others.
 """
 
 import re
@@ -16,8 +16,8 @@ from crossfeed.model.schema import Column
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.planning.plan import QueryPlan
-from crossfeed.serving.planning.rules import NotCoveredError
+from crossfeed.serving.planning.plan import Decision, Placement, QueryPlan
+from crossfeed.serving.planning.scan_emitter import PlanOptions
 from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.planning.typed_planner import TypedPlan, plan_query
 from crossfeed.serving.sql import duckdb_dialect, status
@@ -26,7 +26,6 @@ from crossfeed.serving.sql.analysis.catalog import Catalog, Volatility
 from crossfeed.serving.sql.analysis.conversion import convert_tree
 from crossfeed.serving.sql.commands import Query
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
-from crossfeed.serving.sql.emitter.translation import translate_query
 from crossfeed.serving.sql.lexer import fold_case, join_tokens
 from crossfeed.serving.sql.path_guards import guard_paths
 from crossfeed.serving.sql.postgres.analyzer import Analysis
@@ -48,6 +47,15 @@ _MISSING_VIEW_PATTERN = re.compile(rf'relation "(?:{VIEW_SCHEMA}\.)?(.*)" does n
 _FUNCTION_OID_PATTERN = re.compile(r":funcid\s+(\d{5,})")  # Built-in functions have shorter OIDs.
 
 
+class Binding(NamedTuple):
+    """A shape with the values of its parameters and slots, and its `plan` for `options`."""
+
+    shape: QueryShape
+    parameters: tuple[str | None, ...]
+    options: PlanOptions
+    plan: QueryPlan
+
+
 class DuckDbQuery(NamedTuple):
     """The SQL that DuckDB runs for a query.
 
@@ -64,8 +72,8 @@ class DuckDbQuery(NamedTuple):
     """In DuckDB's dialect, `sql` with NULL for each parameter, if there is one."""
     text_zone: str | None = None
     """The session's time zone, if the text of a result needs PostgreSQL's rules for it."""
-    plan: QueryPlan | None = None
-    """If it is set, `sql` is the client's text with the parameters, and is not run."""
+    binding: Binding | None = None
+    """Set in PostgreSQL's dialect. `sql` then only names the query, and is not run."""
 
 
 class QueryCompiler:
@@ -262,65 +270,76 @@ class QueryCompiler:
         if not self._login.can_read(view_name):
             raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f"permission denied for view {view_name}")
 
+    def build_plan(
+        self, query: DuckDbQuery, placement: Placement, declined: frozenset[Decision]
+    ) -> QueryPlan:
+        """With a `query` in PostgreSQL's dialect, this is a `PlanBuilder`."""
+        assert query.binding
+        shape, parameters, options, plan = query.binding
+        if (placement, declined) == (options.placement, options.declined):
+            return plan
+        context = self._build_context(shape, parameters)
+        return self._get_typed_plan(
+            shape, context, options._replace(placement=placement, declined=declined)
+        ).bind_conditions(context)[0]
+
     def _translate_query(self, shape: QueryShape, parameters: tuple[str | None, ...]) -> DuckDbQuery:
         """A shape is specific to its user, settings and views, so it is a sufficient cache key."""
-        cache, analysis = self._context.translation_cache, shape.analysis
-        if cached_query := cache.get((shape, parameters)):
+        cache, analysis, nodes = self._context.translation_cache, shape.analysis, self._context.query_nodes
+        # The query node of an only shard runs most plans whole.
+        placement: Placement = "several shards" if nodes and not nodes.has_one_shard() else "local"
+        options = PlanOptions(placement, pushes_down=self._context.shortcuts.pushes_down)
+        if cached_query := cache.get((shape, parameters, options)):
             return cached_query
-        context = TranslationContext(
-            {oid: Table(relation.sql_name, relation.columns) for oid, relation in analysis.relations.items()},
+        context = self._build_context(shape, parameters)
+        plan, volatility = self._get_typed_plan(shape, context, options).bind_conditions(context)
+        references = list_references(analysis)
+        references.is_deterministic &= volatility < Volatility.VOLATILE
+        view_columns = [
+            (name, columns) for schema, name, columns in analysis.relations.values() if schema == VIEW_SCHEMA
+        ]
+        sql, binding = (
+            "\0".join([analysis.sql, *filter(None, parameters)]),
+            Binding(shape, parameters, options, plan),
+        )
+        query = DuckDbQuery(sql, references, analysis.columns, view_columns, binding=binding)
+        if any(map(has_instants, shape.query.root.types)) and context.has_other_rules(context.time_zone):
+            query = query._replace(text_zone=context.time_zone)
+        if volatility is Volatility.IMMUTABLE:
+            cache.put(
+                (shape, parameters, options), query, 4 * len(sql) + len(plan.sql) + len(analysis.tree_text)
+            )
+        return query
+
+    def _build_context(self, shape: QueryShape, parameters: tuple[str | None, ...]) -> TranslationContext:
+        relations = shape.analysis.relations
+        return TranslationContext(
+            {oid: Table(relation.sql_name, relation.columns) for oid, relation in relations.items()},
             self._front_end.fetch_rows,
             self._settings.get_analysis_values(),
             self._front_end.begin_transaction(),
             parameters,
         )
-        plan = None
-        if typed_plan := self._get_typed_plan(shape, context):
-            plan, volatility = typed_plan.bind_condition(context)
-            sql = "\0".join([analysis.sql, *filter(None, parameters)])
-            translation = typed_plan.translation._replace(sql=sql, volatility=volatility)
-        else:
-            translation = translate_query(shape.query, context)
-        references = list_references(analysis)
-        references.is_deterministic &= translation.volatility < Volatility.VOLATILE
-        view_columns = [
-            (name, columns) for schema, name, columns in analysis.relations.values() if schema == VIEW_SCHEMA
-        ]
-        query = DuckDbQuery(translation.sql, references, analysis.columns, view_columns, plan=plan)
-        if any(map(has_instants, translation.types)) and context.has_other_rules(context.time_zone):
-            query = query._replace(text_zone=context.time_zone)
-        if translation.volatility is Volatility.IMMUTABLE:
-            texts = [query.sql, analysis.tree_text, *filter(None, parameters)]
-            cache.put((shape, parameters), query, sum(map(len, texts)))
-        return query
 
-    def _get_typed_plan(self, shape: QueryShape, context: TranslationContext) -> TypedPlan | None:
-        """Return None if the text planner must plan the query."""
-        if self._context.query_nodes or not self._context.shortcuts.plans_typed_tree:
-            return None
-        cache, analysis = self._context.translation_cache, shape.analysis
+    def _get_typed_plan(
+        self, shape: QueryShape, context: TranslationContext, options: PlanOptions
+    ) -> TypedPlan:
+        cache, analysis, key = self._context.translation_cache, shape.analysis, (shape, options)
 
         def build_key(indexes: Sequence[int]) -> Hashable:
-            return TypedPlan, shape, tuple((index, context.parameters[index]) for index in indexes)
+            return key, tuple((index, context.parameters[index]) for index in indexes)
 
-        # Which parameters a plan depends on is known only after the first. None marks an uncovered query.
-        [indexes] = cache.get((TypedPlan, shape)) or [()]
-        if indexes is None:
-            return None
-        if plan := cache.get(build_key(indexes)):
+        # The first plan of a shape shows which parameters its plans depend on.
+        if plan := cache.get(build_key(cache.get(key) or ())):
             return plan
         view_names = {
             oid: item.name for oid, item in analysis.relations.items() if item.schema == VIEW_SCHEMA
         }
-        try:
-            plan = plan_query(shape.query, context, view_names)
-        except NotCoveredError:
-            cache.put((TypedPlan, shape), [None], 0)
-            return None
-        cache.put((TypedPlan, shape), [plan.parameter_indexes], 0)
-        if plan.translation.volatility is Volatility.IMMUTABLE:
-            byte_count = len(analysis.tree_text) + 2 * len(plan.plan.sql)
+        plan = plan_query(shape.query, context, view_names, options)
+        if plan.volatility is Volatility.IMMUTABLE:
+            byte_count = 2 * (len(analysis.tree_text) + len(plan.plan.sql))
             byte_count += sum(len(context.parameters[index] or "") for index in plan.parameter_indexes)
+            cache.put(key, plan.parameter_indexes, 0, replaces=True)
             cache.put(build_key(plan.parameter_indexes), plan, byte_count)
         return plan
 

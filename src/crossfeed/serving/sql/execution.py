@@ -13,7 +13,7 @@ from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import (
     ResultChangedError,
 )
-from crossfeed.serving.planning.runner import PlanRunner
+from crossfeed.serving.planning.runner import PlanBuilder, PlanRunner
 from crossfeed.serving.scan.local_query import LocalQuery
 from crossfeed.serving.sharding.query import ShardedQuery
 from crossfeed.serving.sql import status
@@ -23,7 +23,7 @@ from crossfeed.serving.sql.access import (
 )
 from crossfeed.serving.sql.analysis.node_text import selects_only_constants
 from crossfeed.serving.sql.commands import Query
-from crossfeed.serving.sql.compiler import DuckDbQuery
+from crossfeed.serving.sql.compiler import DuckDbQuery, QueryCompiler
 from crossfeed.serving.sql.lookups import is_lookup, run_lookup
 from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.front_end import FrontEnd
@@ -53,6 +53,7 @@ class QueryExecution:
         self,
         context: ReaderContext,
         transaction: ReadTransaction,
+        compiler: QueryCompiler,
         front_end: FrontEnd,
         cancellation: Cancellation,
         write_warning: Callable[[str], None],
@@ -60,6 +61,7 @@ class QueryExecution:
         self._context = context
         self._database = context.database
         self._transaction = transaction
+        self._compiler = compiler
         self._front_end = front_end
         self._cancellation = cancellation
         self._write_warning = write_warning
@@ -117,7 +119,7 @@ class QueryExecution:
             if references.is_deterministic and snapshot_ids and all(snapshot_ids) and not prefix:
                 inputs = (
                     snapshot_ids,
-                    query.plan and (query.plan.sql, *query.plan.steps),
+                    query.binding and (query.binding.plan.sql, *query.binding.plan.steps),
                     tuple(query.columns or ()),
                     self._transaction.time_zone,
                     tuple(row_format.binary_flags),
@@ -152,23 +154,23 @@ class QueryExecution:
             flags = expand_format_flags(row_format.binary_flags, len(columns))
             if not prefix and (rows := self._run_lookup(query, columns, flags, row_format)) is not None:
                 return QueryResult(columns, rows, None)
-            is_generated, batches = query.columns is not None, None
+            sql, batches = query.binding.plan.sql if query.binding else sql, None
             runner = self._create_runner(references, prefix, resources) if references.view_names else None
-            is_sharded = isinstance(runner, ShardedQuery)
+            if runner:
+                runner.explains = bool(prefix)
             if isinstance(runner, ShardedQuery):  # It holds no slot while the query nodes work.
+                build_plan = self._get_plan_builder(runner, query)
                 forwarded_sql = (
-                    query.columns and references.is_deterministic and runner.forward_query(sql, query.columns)
+                    query.columns
+                    and references.is_deterministic
+                    and runner.forward_query(build_plan, query.columns)
                 )
-                sql = forwarded_sql or runner.prepare_steps(sql, is_generated)
-            with self._hold_slot(references, is_continuation=is_sharded):
-                if runner and not is_sharded:
-                    sql = (
-                        runner.prepare_plan(query.plan)
-                        if query.plan
-                        else runner.prepare_steps(sql, is_generated)
-                    )
-                if runner and is_generated and not prefix:
-                    batches = self._format_rows(self._finish_rows(runner, query, sql), columns, flags)
+                sql = forwarded_sql or runner.run_query(build_plan)
+            with self._hold_slot(references, is_continuation=isinstance(runner, ShardedQuery)):
+                if isinstance(runner, LocalQuery):
+                    sql = runner.run_query(self._get_plan_builder(runner, query))
+                if runner and not prefix and self._context.shortcuts.finishes_in_arrow:
+                    batches = self._format_rows(runner.finish_rows(), columns, flags)
                 if runner and not batches:
                     runner.register_tables()
                 if prefix:
@@ -192,28 +194,27 @@ class QueryExecution:
         self, query: DuckDbQuery, columns: list[ResultColumn], flags: list[bool], row_format: RowFormat
     ) -> pa.Array | None:
         is_enabled = self._context.shortcuts.encodes_cells and not self._context.query_nodes
-        if not (
-            is_enabled and query.plan and is_lookup(query.plan) and row_format.encode_rows is encode_data_rows
-        ):
+        plan = query.binding.plan if is_enabled and query.binding else None
+        if not (plan and is_lookup(plan) and row_format.encode_rows is encode_data_rows):
             return None
         context, transaction = self._database.scan_context, self._transaction
         with self._hold_slot(query.references):
             return run_lookup(
                 context,
                 transaction.get_views(),
-                query.plan,
+                plan,
                 columns,
                 flags,
                 transaction.time_zone,
                 self._cancellation.raise_if_canceled,
             )
 
-    def _finish_rows(self, runner: PlanRunner, query: DuckDbQuery, sql: str) -> list[pa.Array] | None:
-        """Return the result of `sql`, which remains of `query`, unless it needs DuckDB."""
-        if not (query.plan and isinstance(runner, LocalQuery)):
-            return runner.project_rows(sql)
-        finish = query.plan.finish if self._context.shortcuts.finishes_in_arrow else None
-        return runner.finish_rows(finish) if finish else None
+    def _get_plan_builder(self, runner: PlanRunner, query: DuckDbQuery) -> PlanBuilder:
+        return (
+            partial(self._compiler.build_plan, query)
+            if query.binding
+            else partial(runner.plan_text, query.sql)
+        )
 
     def _check_description(
         self, query: DuckDbQuery, columns: list[ResultColumn], expected_columns: list[ResultColumn] | None

@@ -19,7 +19,7 @@ from crossfeed.serving.wire.pg_types import ResultColumn
 def is_lookup(plan: QueryPlan) -> bool:
     """Return whether the typed `plan` only returns columns of a view, in any order of the rows."""
     finish = plan.finish
-    if not finish or finish.order or plan.steps[0].request.kind != "rows":
+    if not finish or finish.order or [step.request.kind for step in plan.steps] != ["rows"]:
         return False
     return all(isinstance(value, InputColumn) for value in finish.outputs)
 

@@ -55,7 +55,9 @@ class SnapshotReader:
             transaction.get_views,
             transaction.confirm_version,
         )
-        self._execution = QueryExecution(context, transaction, self.front_end, cancellation, write_warning)
+        self._execution = QueryExecution(
+            context, transaction, self._compiler, self.front_end, cancellation, write_warning
+        )
         self._waiter = PositionWaiter(context, login, transaction, cancellation)
 
     def describe_query(self, query: Query, reads_rows: bool = False) -> list[ResultColumn]:

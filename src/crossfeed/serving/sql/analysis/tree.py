@@ -187,23 +187,13 @@ class Subquery(Scalar):
     test: Scalar | None
 
 
-class Scan(NamedTuple):
-    """What a view's scan computes in place of its SELECT, as `planning.rules` has decided.
-
-    Attributes:
-        condition: Reads only the view's columns. The SELECT no longer has it.
-        output: `top rows` need include only the rows that the SELECT's ORDER BY and LIMIT keep.
-    """
-
-    condition: Scalar | None = None
-    output: Literal["rows", "top rows", "groups"] = "rows"
-
-
 class TableSource(NamedTuple):
+    """`planning.rules` set `conditions` for a view, whose scan applies them. They read no other source."""
+
     alias: str
     oid: int
     name: str
-    scan: Scan | None = None
+    conditions: tuple[Scalar, ...] | None = None
 
 
 class QuerySource(NamedTuple):

@@ -38,7 +38,7 @@ from crossfeed.serving.sql.values.expression import (
 )
 from crossfeed.serving.wire.pg_types import BOOL, INT8
 
-_LateSql = Callable[[], str]
+LateSql = Callable[[], str]
 """Formats a source once it is known which of its columns are read, so that a scan reads no others."""
 
 
@@ -62,11 +62,9 @@ class QueryEmitter(ScalarEmitter):
 
     def _emit_select(self, select: tree.Select) -> Rows:
         ctes = list(map(self._emit_cte, select.ctes))
-        sources = list(map(self._emit_source, select.sources[: 1 if select.has_projected_call else None]))
-        conditions = [self._emit_condition(select.condition)] if select.condition else []
+        sources = self._emit_sources(select)
+        where_sql = f" WHERE {self._emit_condition(select.condition)}" if select.condition else ""
         self._emit_source_conditions(select)
-        conditions += self._emit_key_conditions(select)
-        where_sql = f" WHERE {' AND '.join(conditions)}" if conditions else ""
         projections, known_values = self._projections, self._known_values
         if select.has_projected_call:
             sources, where_sql = [self._project_call(select, sources, where_sql)], ""
@@ -90,12 +88,16 @@ class QueryEmitter(ScalarEmitter):
             # PostgreSQL postpones these calls until it has removed the duplicates.
             raise_unsupported("a set-returning function in the select list of DISTINCT ON with ORDER BY")
 
-        clauses_sql = _format_sources(sources) + where_sql
+        def format_clauses() -> str:
+            return _format_sources(sources) + where_sql
+
         if grouping:
             if not grouping.names_by_sql:
                 grouping.add_aggregate(DuckDbAggregate("count", ("*",)))
-            groups_sql = self._format_groups(grouping, select, clauses_sql)
+            groups_sql = self._format_groups(grouping, select, format_clauses)
             clauses_sql = f"FROM {self._add_hidden_columns(grouping.alias, groups_sql)}{having_sql}"
+        else:
+            clauses_sql = format_clauses()
         if projection:
             clauses_sql = f"FROM {projection.format_table(Rows([], clauses_sql))}"
         self._projections, self._known_values = projections, known_values
@@ -117,8 +119,12 @@ class QueryEmitter(ScalarEmitter):
         with_sql = f"{keywords} {_join_late(ctes)} "
         return Rows(rows.values[: len(select.outputs)], rows.clauses_sql, with_sql if ctes else "")
 
-    def _format_groups(self, grouping: Grouping, select: tree.Select, clauses_sql: str) -> str:
-        """Return the table of the groups of the rows of `clauses_sql`."""
+    def _emit_sources(self, select: tree.Select) -> list[LateSql]:
+        return list(map(self._emit_source, select.sources[: 1 if select.has_projected_call else None]))
+
+    def _format_groups(self, grouping: Grouping, select: tree.Select, format_clauses: LateSql) -> str:
+        """Return the table of the groups of the rows that the FROM and WHERE clauses give."""
+        clauses_sql = format_clauses()
         if select.grouping_sets is not None:
             sets = (
                 f"({', '.join(grouping.keys[index] for index in indexes)})"
@@ -140,18 +146,7 @@ class QueryEmitter(ScalarEmitter):
                 case [alias] if alias in aliases:
                     self._source_conditions[alias].append(sql)
 
-    def _emit_key_conditions(self, select: tree.Select) -> list[str]:
-        """Like PostgreSQL, apply the parts of HAVING that read only keys before any aggregate can fail."""
-        nodes = [node for node in split_conjunction(select.having) if _is_plain_value(node)]
-        if select.grouping_sets or not (
-            nodes and select.group_keys and all(map(_is_plain_value, select.group_keys))
-        ):
-            return []
-        assert select.group_alias
-        self._sources[select.group_alias] = list(map(self._emit_scalar, select.group_keys))
-        return list(map(self._emit_condition, nodes))
-
-    def _project_call(self, select: tree.Select, sources: list[_LateSql], where_sql: str) -> _LateSql:
+    def _project_call(self, select: tree.Select, sources: list[LateSql], where_sql: str) -> LateSql:
         """Return a subquery with the call in its select list. DuckDB may turn a lateral one into a join."""
         view, call = select.sources
         assert isinstance(view, tree.TableSource) and isinstance(call, tree.FunctionSource)
@@ -160,15 +155,15 @@ class QueryEmitter(ScalarEmitter):
         return lambda: projection.format_table(Rows([], _format_sources(sources) + where_sql))
 
     def _project_sources(
-        self, select: tree.Select, calls: Sequence[tree.Aggregate], sources: list[_LateSql], where_sql: str
-    ) -> _LateSql:
+        self, select: tree.Select, calls: Sequence[tree.Aggregate], sources: list[LateSql], where_sql: str
+    ) -> LateSql:
         """Return a subquery of the rows to be grouped, which evaluates the volatile inputs of `calls`."""
         projection = DerivedTable(next(self._names))
         self._input_tables |= dict.fromkeys(calls, projection)
         self._projections = self._projections | dict.fromkeys(_list_aliases(select.sources), projection)
         return lambda: projection.format_table(Rows([], _format_sources(sources) + where_sql))
 
-    def _start_grouping(self, select: tree.Select, sources: list[_LateSql]) -> Grouping:
+    def _start_grouping(self, select: tree.Select, sources: list[LateSql]) -> Grouping:
         """Emit the group keys. Set-returning calls in them are appended to `sources`."""
         assert select.group_alias
         unnests = self._hoisted_unnests = DerivedTable(next(self._names))
@@ -276,7 +271,7 @@ class QueryEmitter(ScalarEmitter):
         count = self._emit_scalar(node)
         return count.constant if count.is_constant else count.sql
 
-    def _emit_cte(self, cte: tree.Cte) -> _LateSql:
+    def _emit_cte(self, cte: tree.Cte) -> LateSql:
         if cte.is_recursive:
             sql = self._emit_recursion(cte)
             return lambda: f"{cte.name} AS ({sql})"
@@ -318,7 +313,7 @@ class QueryEmitter(ScalarEmitter):
         )
         return f"({first_sql}) UNION {'ALL ' if union.keeps_duplicates else ''}({step_sql})"
 
-    def _emit_source(self, source: tree.Source) -> _LateSql:
+    def _emit_source(self, source: tree.Source) -> LateSql:
         match source:
             case tree.Join():
                 left, right = self._emit_source(source.left), self._emit_source(source.right)
@@ -454,11 +449,11 @@ class QueryEmitter(ScalarEmitter):
         return f"(({', '.join(outer_keys)}) {operator} {node.kind} ({rows.format_select(inner_keys)}))"
 
 
-def _join_late(parts: Sequence[_LateSql]) -> str:
+def _join_late(parts: Sequence[LateSql]) -> str:
     return ", ".join(format_part() for format_part in parts)
 
 
-def _format_sources(sources: Sequence[_LateSql]) -> str:
+def _format_sources(sources: Sequence[LateSql]) -> str:
     return f"FROM {_join_late(sources)}" if sources else ""
 
 

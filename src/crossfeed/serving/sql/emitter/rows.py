@@ -1,6 +1,6 @@
 """A SELECT whose select list is still open, and the clauses that turn one into another."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
 from crossfeed.serving.sql.values import nodes
@@ -65,10 +65,34 @@ class DerivedTable:
 
 @dataclass
 class Grouping(DerivedTable):
-    """The subquery that computes the group keys and the aggregates of a SELECT."""
+    """The subquery that computes the group keys and the aggregates of a SELECT.
+
+    Attributes:
+        aggregates: With `masks`, the columns other than `keys`, by their SQL.
+        input_aliases: The sources whose rows determine an aggregate's inputs, or None if no rows do.
+    """
 
     keys: list[str] = field(default_factory=list)
     aggregates: dict[str, DuckDbAggregate] = field(default_factory=dict)
+    masks: dict[str, tuple[int, ...]] = field(default_factory=dict)
+    input_aliases: dict[str, set[str] | None] = field(default_factory=dict)
+
+    def replace_columns(self, replacements: Mapping[str, str]) -> "Grouping":
+        """Return a grouping with the same columns, of which some keys and aggregates have other SQL."""
+        result = Grouping(self.alias, keys=[replacements.get(key, key) for key in self.keys])
+        for sql in self.names_by_sql:
+            new_sql = result.format_mask(self.masks[sql]) if sql in self.masks else replacements.get(sql, sql)
+            while new_sql in result.names_by_sql:
+                new_sql = f"({new_sql})"
+            result.add_column(new_sql)
+        return result
+
+    def format_mask(self, key_indexes: tuple[int, ...]) -> str:
+        return f"grouping({', '.join(self.keys[index] for index in key_indexes)})"
+
+    def add_mask(self, key_indexes: tuple[int, ...]) -> str:
+        self.masks[sql := self.format_mask(key_indexes)] = key_indexes
+        return self.add_column(sql)
 
     def add_aggregate(self, aggregate: DuckDbAggregate) -> str:
         self.aggregates[aggregate.sql] = aggregate

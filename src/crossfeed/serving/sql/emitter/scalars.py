@@ -175,9 +175,8 @@ class ScalarEmitter(ABC):
         if isinstance(node, tree.Aggregate):
             value = self._emit_aggregate(node)
         else:
-            grouping = self._groupings[node.group_alias]
-            keys = ", ".join(grouping.keys[index] for index in node.key_indexes)
-            value = Expression(f"CAST({grouping.add_column(f'grouping({keys})')} AS INTEGER)", node.type)
+            mask_sql = self._groupings[node.group_alias].add_mask(node.key_indexes)
+            value = Expression(f"CAST({mask_sql} AS INTEGER)", node.type)
         return self._export_value(node.group_alias, value)
 
     def _emit_application(self, node: tree.Application) -> Expression:

@@ -70,7 +70,7 @@ def fold_operation(kind: OperationKind, arguments: Sequence[Expression]) -> Expr
 def build_guarded_connective(node: tree.Operation, arguments: Sequence[Expression]) -> Expression:
     """Return AND or OR as a value, for which DuckDB would evaluate every operand on every row."""
     operands = [pair for pair in zip(node.arguments, arguments, strict=True) if not pair[1].is_constant]
-    guard_count = max((index for index, (item, _) in enumerate(operands) if _can_fail(item)), default=0)
+    guard_count = max((index for index, (item, _) in enumerate(operands) if can_fail(item)), default=0)
     guards = [
         nodes.build_negation(value.sql) if node.kind is OperationKind.AND else value.sql
         for item, value in operands[:guard_count]
@@ -93,7 +93,7 @@ def _walk_nodes(node: tree.Scalar) -> Iterator[tree.Scalar]:
         yield from _walk_nodes(argument)
 
 
-def _can_fail(node: tree.Scalar) -> bool:
+def can_fail(node: tree.Scalar) -> bool:
     """Return whether `node` applies a cast or a function other than a comparison to a row's value."""
     row_values = tree.ColumnReference | tree.WholeRow | tree.Variable | tree.Aggregate | tree.Subquery
     return any(

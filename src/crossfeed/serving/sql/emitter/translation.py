@@ -14,35 +14,10 @@ its own way, so it must never see the client's text. The result is right by indu
 The SQL has generated aliases only. The client's text occurs in it only within quoted literals.
 """
 
-from typing import NamedTuple
-
-from crossfeed.serving.errors import limit_nesting
 from crossfeed.serving.sql.analysis import tree
-from crossfeed.serving.sql.analysis.catalog import Volatility
-from crossfeed.serving.sql.analysis.conversion import AnalyzedQuery
-from crossfeed.serving.sql.emitter.context import TranslationContext
 from crossfeed.serving.sql.emitter.queries import QueryEmitter
 from crossfeed.serving.sql.values.expression import Expression
 from crossfeed.serving.sql.values.text_format import format_text
-from crossfeed.serving.wire.pg_types import PgType
-
-
-class Translation(NamedTuple):
-    """`sql` has a column for each of `types`, or one constant column if there is none.
-
-    Attributes:
-        volatility: IMMUTABLE if `sql` depends only on the query, the tables, the settings and the
-            parameters. STABLE if it also has constants for the clock or for the session's state. VOLATILE if
-            its result differs from run to run.
-    """
-
-    sql: str
-    types: list[PgType]
-    volatility: Volatility
-
-
-def translate_query(query: AnalyzedQuery, context: TranslationContext) -> Translation:
-    return emit_statement(QueryEmitter(query.catalog, context), query.root)
 
 
 def format_output(value: Expression) -> str:
@@ -50,8 +25,7 @@ def format_output(value: Expression) -> str:
     return format_text(value) if value.scale_sql else value.sql
 
 
-def emit_statement(emitter: QueryEmitter, root: tree.Query) -> Translation:
-    with limit_nesting():
-        rows = emitter.emit_query(root)
-    sql = rows.format_select(map(format_output, rows.values))
-    return Translation(sql, root.types, emitter.get_volatility())
+def emit_statement(emitter: QueryEmitter, root: tree.Query) -> str:
+    """Return SQL with a column for each output of `root`, or with one constant column if it has none."""
+    rows = emitter.emit_query(root)
+    return rows.format_select(map(format_output, rows.values))

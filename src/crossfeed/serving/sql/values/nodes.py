@@ -95,6 +95,16 @@ class NodeTable:
     def format_sql(self, sql: str) -> str:
         return _REFERENCE.sub(lambda match: self.format_sql(self._nodes[match[0]].sql), sql)
 
+    def list_column_names(self, sql: str, alias: str) -> list[str]:
+        """Return the columns of the table `alias` that `sql` reads."""
+        pending, references = _REFERENCE.findall(sql), set()
+        while pending:
+            if (reference := pending.pop()) not in references:
+                references.add(reference)
+                pending += _REFERENCE.findall(self._nodes[reference].sql)
+        columns = filter(None, (self._nodes[reference].column for reference in references))
+        return sorted(name for table_alias, name in columns if table_alias == alias)
+
     def build_value(self, sql: str, alias: str) -> Value:
         """Return `sql` as a value over the columns of the table `alias`. Raises ForeignColumnError."""
         if (sql := self.add_expression(sql)) not in self._nodes:
