@@ -164,6 +164,7 @@ class QueryCompiler:
         return (
             self._context.shortcuts.caches_shapes
             and self._settings.dialect == "postgres"
+            and any(token.text.lower() == "where" for token in query.tokens)
             and query.literal_settings in (None, self._settings.get_analysis_values())
         )
 

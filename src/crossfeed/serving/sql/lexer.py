@@ -43,6 +43,7 @@ _TOKEN_PATTERN = re.compile(
     """,
     re.VERBOSE | re.DOTALL,
 )
+_KINDS_BY_GROUP: dict[str | None, TokenKind] = {kind.value: kind for kind in TokenKind}
 _COMMENT_DELIMITER_PATTERN = re.compile(r"/\*|\*/")
 _LOWER_CASE_TABLE = str.maketrans(string.ascii_uppercase, string.ascii_lowercase)
 _ESCAPED_CHARACTERS = {"b": "\b", "f": "\f", "n": "\n", "r": "\r", "t": "\t"}
@@ -107,7 +108,7 @@ def tokenize_sql(sql: str) -> Iterator[Token]:
         offset = _find_comment_end(sql, offset) if match.lastgroup == "comment" else match.end()
         is_space = match.lastgroup in ("space", "comment")
         if not is_space:
-            yield Token(TokenKind(match.lastgroup), match[0], follows_space)
+            yield Token(_KINDS_BY_GROUP[match.lastgroup], match[0], follows_space)
         follows_space = is_space
 
 

@@ -3,6 +3,7 @@
 import re
 import shlex
 from collections.abc import Callable
+from functools import lru_cache
 from typing import get_args
 
 import pytz
@@ -69,6 +70,7 @@ def _build_value_error(name: str, value: str, hint: str) -> SqlError:
     )
 
 
+@lru_cache(256)
 def _parse_milliseconds(value: str) -> int:
     match = re.fullmatch(r"\s*(\d{1,12}(?:\.\d*)?)\s*(ms|s|min|h|d|)\s*", value)
     if not match:
@@ -152,13 +154,20 @@ class SessionSettings:
             "timezone": "UTC",
         }
         self._local_values: dict[str, str] = {}
+        self._merged_state: SettingsState = ({}, {})
+        self._merged_values: dict[str, str] = {}
         for name, value in _expand_options(login.parameters).items():
             self.set_value(name.lower(), value, is_local=False)
         self._initial_values = self._committed_values = self._session_values
 
     @property
     def values(self) -> dict[str, str]:
-        return self._session_values | self._local_values
+        """The same object until a setting changes. Callers must not modify it."""
+        session_values, local_values = self._merged_state
+        if session_values is not self._session_values or local_values != self._local_values:
+            self._merged_state = self.save_state()
+            self._merged_values = self._session_values | self._local_values
+        return self._merged_values
 
     @property
     def statement_timeout_seconds(self) -> float:
@@ -178,9 +187,9 @@ class SessionSettings:
         return {name: value for name, value in self.values.items() if name in _EXECUTION_NAMES or "." in name}
 
     def get_value(self, name: str) -> str:
-        if name not in self.values:
+        if (value := self.values.get(name)) is None:
             raise SqlError(SqlState.UNDEFINED_OBJECT, f'unrecognized configuration parameter "{name}"')
-        return self.values[name]
+        return value
 
     def set_value(self, name: str, value: str | None, is_local: bool) -> None:
         """Set `name`, for the transaction only if `is_local`. None restores the initial value."""

@@ -5,6 +5,7 @@ needs DuckDB's types or the session's time zone. `encode_values` turns its Arrow
 Only Arrow and NumPy kernels touch the rows of a large result.
 """
 
+import re
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
@@ -210,9 +211,11 @@ def _encode_text(values: pa.Array, pg_type: PgType) -> pa.Array:
 
 def _replace_where_present(values: pa.Array, pattern: str, replacement: str) -> pa.Array:
     """Replace `pattern`. Matching is several times cheaper than replacing, and matches are rare."""
-    if not pc.any(pc.match_substring_regex(values, pattern)).as_py():
-        return values
-    return pc.replace_substring_regex(values, pattern, replacement)
+    if len(values) < _MIN_VECTORIZED_ROW_COUNT:  # Arrow compiles the pattern in each call.
+        has_match = any(map(re.compile(pattern).search, filter(None, values.to_pylist())))
+    else:
+        has_match = pc.any(pc.match_substring_regex(values, pattern)).as_py()
+    return pc.replace_substring_regex(values, pattern, replacement) if has_match else values
 
 
 def _format_intervals(values: pa.Array) -> pa.Array:

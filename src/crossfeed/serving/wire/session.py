@@ -54,6 +54,7 @@ class Session:
         self._transaction = self._reader.transaction
         self._executor = Executor(client, self._reader, self._settings, cancellation)
         self._reported_values: dict[str, str] = {}
+        self._checked_values: dict[str, str] = {}
         self._is_statement_running = False
         self._is_skipping = False
         self._handlers: dict[bytes, Callable[[MessageBody], None]] = {
@@ -135,10 +136,11 @@ class Session:
 
     def _write_ready(self) -> None:
         values = self._settings.values
-        for name in REPORTED_NAMES:
+        for name in REPORTED_NAMES if values is not self._checked_values else ():
             if (value := values[name.lower()]) != self._reported_values.get(name):
                 self._reported_values[name] = value
                 self._client.write_message(b"S", encode_string(name) + encode_string(value))
+        self._checked_values = values
         self._client.write_message(b"Z", self._executor.status.value)
         self._client.flush()
 
