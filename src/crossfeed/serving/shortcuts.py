@@ -14,6 +14,7 @@ class Shortcuts:
         caches_shapes: Reuses the analysis of a query that differs only in the literals of WHERE.
         finishes_in_arrow: Computes the rest of a typed plan without DuckDB, if its scan returns few rows.
         encodes_cells: Encodes the few rows of a lookup from the kernel's words, without Arrow.
+        reuses_key_programs: Compiles a lookup by an integer key once for each version, and not for each key.
         caches_constants: Keeps the result of a select list of constants, such as `SELECT 1`.
     """
 
@@ -21,4 +22,5 @@ class Shortcuts:
     caches_shapes: bool = True
     finishes_in_arrow: bool = True
     encodes_cells: bool = True
+    reuses_key_programs: bool = True
     caches_constants: bool = True

@@ -196,3 +196,10 @@ class QueryPlan(NamedTuple):
     has_joins: bool
     has_semijoins: bool
     finish: Finish | None = None
+
+    @property
+    def is_lookup(self) -> bool:
+        """Whether it only returns columns of a view, in any order of the rows."""
+        if not self.finish or self.finish.order or [step.request.kind for step in self.steps] != ["rows"]:
+            return False
+        return all(isinstance(value, InputColumn) for value in self.finish.outputs)

@@ -12,12 +12,13 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from crossfeed.model.plan import InputColumn
 from crossfeed.serving.errors import limit_nesting
 from crossfeed.serving.planning.group_scans import GroupingEmitter
 from crossfeed.serving.planning.lowering import NodeEmitter
 from crossfeed.serving.planning.plan import Finish, JoinRequest, QueryPlan, QueryStep, ScanRequest
-from crossfeed.serving.planning.rules import RuleSet, get_only_view, mark_views
-from crossfeed.serving.planning.scan_emitter import PlanOptions
+from crossfeed.serving.planning.rules import RuleSet, get_only_view, mark_views, split_equality
+from crossfeed.serving.planning.scan_emitter import PlannedScan, PlanOptions
 from crossfeed.serving.planning.steps import OrderedStep
 from crossfeed.serving.scan.requests import Value
 from crossfeed.serving.sql.analysis import tree
@@ -28,6 +29,16 @@ from crossfeed.serving.sql.emitter.context import TranslationContext
 from crossfeed.serving.sql.emitter.translation import emit_statement, format_output
 from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.calls import SortItem
+from crossfeed.serving.wire.pg_types import INT2, INT4, INT8
+
+
+@dataclass(frozen=True, eq=False)
+class KeyLookup:
+    """A plan that `is_lookup`, and whose only condition equates an integer column with a parameter."""
+
+    column: InputColumn
+    parameter_index: int
+    finish: Finish
 
 
 @dataclass(frozen=True, eq=False)
@@ -48,6 +59,7 @@ class TypedPlan:
     catalog: Catalog
     parameter_indexes: tuple[int, ...]
     volatility: Volatility
+    key_lookup: KeyLookup | None
 
     def bind_conditions(self, context: TranslationContext) -> tuple[QueryPlan, Volatility]:
         """Return the plan for the parameters and the time of `context`, and its volatility."""
@@ -97,14 +109,29 @@ def plan_query(
     has_joins = has_semijoins or any(
         isinstance(part, tree.Join) or (isinstance(part, tree.Select) and part.sources[1:]) for part in parts
     )
+    plan = QueryPlan([item.step for item in steps], sql, has_joins, has_semijoins, finish)
     return TypedPlan(
-        QueryPlan([], sql, has_joins, has_semijoins, finish),
+        plan,
         steps,
         {scan.number: (scan.table, scan.deferred_conditions) for scan in emitter.scans},
         query.catalog,
         tuple(sorted(emitter.parameter_indexes)),
         emitter.get_volatility(),
+        _find_key_lookup(plan, emitter.scans[-1], context) if plan.is_lookup else None,
     )
+
+
+def _find_key_lookup(plan: QueryPlan, scan: PlannedScan, context: TranslationContext) -> KeyLookup | None:
+    operands = split_equality(scan.deferred_conditions[0]) if len(scan.deferred_conditions) == 1 else ()
+    match operands:
+        case (tree.ColumnReference() as column, tree.Parameter() as key) | (
+            tree.Parameter() as key,
+            tree.ColumnReference() as column,
+        ):
+            if plan.finish and column.type in (INT2, INT4, INT8) and not scan.conditions:
+                name = context.tables[scan.table.oid].columns[column.index].name
+                return KeyLookup(InputColumn(0, name), key.index, plan.finish)
+    return None
 
 
 def _may_become_semijoin(part: object) -> bool:

@@ -21,9 +21,17 @@ import numpy as np
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS
 from crossfeed.serving.scan.compiler import Compiler, get_fact_index
 from crossfeed.serving.scan.evaluation import EvaluationContext, Evaluator
-from crossfeed.serving.scan.kernel import Counter, Opcode
+from crossfeed.serving.scan.kernel import Opcode
 from crossfeed.serving.scan.operands import Operand, UnsupportedError, decode_operand
-from crossfeed.serving.scan.programs import Filter, Program, Task, Workspace, build_further_entry, split_tasks
+from crossfeed.serving.scan.programs import (
+    Filter,
+    Program,
+    Task,
+    Workspace,
+    build_further_entry,
+    emit_words,
+    split_tasks,
+)
 from crossfeed.serving.scan.pruning import BlockSelection
 from crossfeed.serving.scan.ranges import find_members, find_word_range
 from crossfeed.serving.scan.requests import Value
@@ -123,20 +131,13 @@ class ScanPlan:
 
         def add_outputs(program: Program) -> None:
             program.add_filters(filters)
-            program.add_instruction(Opcode.COMPACT)
-            for index, operand in enumerate(operands):
-                program.add_instruction(Opcode.EMIT, [operand], (index, 0))
+            program.add_outputs(operands)
 
         return self.list_tasks(add_outputs)
 
     def emit_words(self, tasks: Iterable[Task], shape: tuple[int, int]) -> Iterator[np.ndarray]:
         """Yield new arrays of at most `shape`, with a row for each operand."""
-        workspace = Workspace(output=np.empty(shape, np.int64))
-        pauses = (pause for task in self.watch_tasks(tasks) for pause in task.run_blocks(workspace))
-        for _ in itertools.chain(pauses, [None]):
-            if row_count := workspace.counters[Counter.OUTPUT_ROW_COUNT]:
-                yield workspace.output[:, :row_count]
-                workspace.output, workspace.counters[Counter.OUTPUT_ROW_COUNT] = np.empty(shape, np.int64), 0
+        return emit_words(self.watch_tasks(tasks), shape)
 
     def collect_words(self, operands: Sequence[Operand]) -> np.ndarray:
         """Return a row of words for each operand. The plan must be small."""

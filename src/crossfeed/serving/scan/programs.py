@@ -1,6 +1,7 @@
 """Assembles operands into the kernel's programs, and runs those on blocks."""
 
-from collections.abc import Iterator, Mapping, Sequence
+import itertools
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
@@ -86,6 +87,11 @@ class Program:
                     inputs = (replace(bucket, inputs=(replace(bucket.inputs[0]),)),)
             self._valid_results[operand] = self.add_instruction(opcode, inputs, (first, second))
         return self._valid_results[operand]
+
+    def add_outputs(self, operands: Sequence[Operand]) -> None:
+        self.add_instruction(Opcode.COMPACT)
+        for index, operand in enumerate(operands):
+            self.add_instruction(Opcode.EMIT, [operand], (index, 0))
 
     def assemble_arrays(self) -> tuple[np.ndarray, np.ndarray]:
         """Return the `program` and the `tables` of `run_program`.
@@ -181,6 +187,16 @@ class Task(NamedTuple):
             if counters[Counter.NEXT_BLOCK] == len(blocks):
                 return
             yield
+
+
+def emit_words(tasks: Iterable[Task], shape: tuple[int, int]) -> Iterator[np.ndarray]:
+    """Run `tasks` that emit words. Yield new arrays of at most `shape`, with a row for each operand."""
+    workspace = Workspace(output=np.empty(shape, np.int64))
+    pauses = (pause for task in tasks for pause in task.run_blocks(workspace))
+    for _ in itertools.chain(pauses, [None]):
+        if row_count := workspace.counters[Counter.OUTPUT_ROW_COUNT]:
+            yield workspace.output[:, :row_count]
+            workspace.output, workspace.counters[Counter.OUTPUT_ROW_COUNT] = np.empty(shape, np.int64), 0
 
 
 def split_tasks(

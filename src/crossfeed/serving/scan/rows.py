@@ -23,6 +23,7 @@ from crossfeed.serving.scan.operands import Operand
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Filter, Task, Workspace
 from crossfeed.serving.scan.requests import Call, TopRows, Value
+from crossfeed.serving.store.fact_table import FactVersion
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, MAX_SEGMENT_ROW_COUNT
 from crossfeed.serving.store.words import MAX_WORD, Words, decode_words, encode_words
 
@@ -147,7 +148,7 @@ class RowStream:
             value: self._decode_words(value, words[index]) for index, value in enumerate(self._operands)
         }
         inputs |= {
-            value: read_fact_values(self._plan, index, words[-1])
+            value: read_fact_values(self._plan.version.fact, index, words[-1])
             for value, index in self._array_indexes.items()
         }
         for condition in self._conditions:
@@ -172,9 +173,9 @@ class RowStream:
         )
 
 
-def read_fact_values(plan: ScanPlan, column_index: int, addresses: Indexes) -> pa.Array:
+def read_fact_values(fact: FactVersion, column_index: int, addresses: Indexes) -> pa.Array:
     """Return a stored column's values in at least one row."""
-    fact, arrays = plan.version.fact, []
+    arrays = []
     numbers, positions = addresses // MAX_SEGMENT_ROW_COUNT, addresses & (MAX_SEGMENT_ROW_COUNT - 1)
     bounds = [0, *(np.flatnonzero(numbers[1:] != numbers[:-1]) + 1).tolist(), len(numbers)]
     for start, end in itertools.pairwise(bounds):

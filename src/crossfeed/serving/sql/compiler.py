@@ -19,7 +19,7 @@ from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.planning.plan import Decision, Placement, QueryPlan
 from crossfeed.serving.planning.scan_emitter import PlanOptions
 from crossfeed.serving.planning.syntax import VIEW_SCHEMA
-from crossfeed.serving.planning.typed_planner import TypedPlan, plan_query
+from crossfeed.serving.planning.typed_planner import KeyLookup, TypedPlan, plan_query
 from crossfeed.serving.sql import duckdb_dialect, status
 from crossfeed.serving.sql.access import QueryReferences, check_query
 from crossfeed.serving.sql.analysis.catalog import Catalog, Volatility
@@ -48,12 +48,16 @@ _FUNCTION_OID_PATTERN = re.compile(r":funcid\s+(\d{5,})")  # Built-in functions 
 
 
 class Binding(NamedTuple):
-    """A shape with the values of its parameters and slots, and its `plan` for `options`."""
+    """A shape with the values of its parameters and slots, and its `plan` for `options`.
+
+    With a `key_lookup`, the plan is rarely needed. It then lacks its condition, which `build_plan` adds.
+    """
 
     shape: QueryShape
     parameters: tuple[str | None, ...]
     options: PlanOptions
     plan: QueryPlan
+    key_lookup: KeyLookup | None
 
 
 class DuckDbQuery(NamedTuple):
@@ -276,8 +280,8 @@ class QueryCompiler:
     ) -> QueryPlan:
         """With a `query` in PostgreSQL's dialect, this is a `PlanBuilder`."""
         assert query.binding
-        shape, parameters, options, plan = query.binding
-        if (placement, declined) == (options.placement, options.declined):
+        shape, parameters, options, plan, key_lookup = query.binding
+        if (placement, declined) == (options.placement, options.declined) and not key_lookup:
             return plan
         context = self._build_context(shape, parameters)
         return self._get_typed_plan(
@@ -292,24 +296,32 @@ class QueryCompiler:
         options = PlanOptions(placement, pushes_down=self._context.shortcuts.pushes_down)
         if cached_query := cache.get((shape, parameters, options)):
             return cached_query
+        if cached_query := cache.get((KeyLookup, shape, options)):
+            return cached_query._replace(binding=cached_query.binding._replace(parameters=parameters))
         context = self._build_context(shape, parameters)
-        plan, volatility = self._get_typed_plan(shape, context, options).bind_conditions(context)
+        typed_plan = self._get_typed_plan(shape, context, options)
+        is_reusable = typed_plan.volatility is Volatility.IMMUTABLE and not typed_plan.parameter_indexes
+        has_program = is_reusable and self._context.shortcuts.reuses_key_programs and not nodes
+        key: Hashable
+        if key_lookup := typed_plan.key_lookup if has_program else None:
+            plan, volatility, key = typed_plan.plan, typed_plan.volatility, (KeyLookup, shape, options)
+        else:
+            (plan, volatility), key = typed_plan.bind_conditions(context), (shape, parameters, options)
         references = list_references(analysis)
-        references.is_deterministic &= volatility < Volatility.VOLATILE
+        # The result cache's key has the bound plan.
+        references.is_deterministic &= volatility < Volatility.VOLATILE and not key_lookup
         view_columns = [
             (name, columns) for schema, name, columns in analysis.relations.values() if schema == VIEW_SCHEMA
         ]
         sql, binding = (
             "\0".join([analysis.sql, *filter(None, parameters)]),
-            Binding(shape, parameters, options, plan),
+            Binding(shape, parameters, options, plan, key_lookup),
         )
         query = DuckDbQuery(sql, references, analysis.columns, view_columns, binding=binding)
         if any(map(has_instants, shape.query.root.types)) and context.has_other_rules(context.time_zone):
             query = query._replace(text_zone=context.time_zone)
         if volatility is Volatility.IMMUTABLE:
-            cache.put(
-                (shape, parameters, options), query, 4 * len(sql) + len(plan.sql) + len(analysis.tree_text)
-            )
+            cache.put(key, query, 4 * len(sql) + len(plan.sql) + len(analysis.tree_text))
         return query
 
     def _build_context(self, shape: QueryShape, parameters: tuple[str | None, ...]) -> TranslationContext:

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from contextlib import AbstractContextManager, ExitStack
 from functools import partial
+from typing import cast
 
 import duckdb
 import pyarrow as pa
@@ -13,6 +14,7 @@ from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import (
     ResultChangedError,
 )
+from crossfeed.serving.planning.plan import ScanRequest
 from crossfeed.serving.planning.runner import PlanBuilder, PlanRunner
 from crossfeed.serving.scan.local_query import LocalQuery
 from crossfeed.serving.sharding.query import ShardedQuery
@@ -24,7 +26,7 @@ from crossfeed.serving.sql.access import (
 from crossfeed.serving.sql.analysis.node_text import selects_only_constants
 from crossfeed.serving.sql.commands import Query
 from crossfeed.serving.sql.compiler import DuckDbQuery, QueryCompiler
-from crossfeed.serving.sql.lookups import is_lookup, run_lookup
+from crossfeed.serving.sql.lookups import Lookup
 from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.front_end import FrontEnd
 from crossfeed.serving.sql.transaction import ReadTransaction
@@ -193,21 +195,28 @@ class QueryExecution:
     def _run_lookup(
         self, query: DuckDbQuery, columns: list[ResultColumn], flags: list[bool], row_format: RowFormat
     ) -> pa.Array | None:
-        is_enabled = self._context.shortcuts.encodes_cells and not self._context.query_nodes
-        plan = query.binding.plan if is_enabled and query.binding else None
-        if not (plan and is_lookup(plan) and row_format.encode_rows is encode_data_rows):
+        binding, shortcuts = query.binding, self._context.shortcuts
+        if not (binding and shortcuts.encodes_cells and row_format.encode_rows is encode_data_rows):
             return None
-        context, transaction = self._database.scan_context, self._transaction
+        if self._context.query_nodes or not (binding.key_lookup or binding.plan.is_lookup):
+            return None
+        request, transaction = cast(ScanRequest, binding.plan.steps[0].request), self._transaction
+        version = transaction.get_views()[request.view_name].table
+        assert version
+        lookup = Lookup(
+            self._database.scan_context,
+            version,
+            columns,
+            flags,
+            transaction.time_zone,
+            self._cancellation.raise_if_canceled,
+        )
         with self._hold_slot(query.references):
-            return run_lookup(
-                context,
-                transaction.get_views(),
-                plan,
-                columns,
-                flags,
-                transaction.time_zone,
-                self._cancellation.raise_if_canceled,
-            )
+            if binding.key_lookup and (key := binding.parameters[binding.key_lookup.parameter_index]):
+                rows = lookup.run_key_program(binding.key_lookup, int(key))
+                if rows is not None:
+                    return rows
+            return lookup.run_plan(self._compiler.build_plan(query, "local", frozenset()))
 
     def _get_plan_builder(self, runner: PlanRunner, query: DuckDbQuery) -> PlanBuilder:
         return (
