@@ -4,9 +4,11 @@ import dataclasses
 
 import pytest
 
+from crossfeed.serving.scan import joins
 from crossfeed.serving.shortcuts import Shortcuts
 from crossfeed.serving.sql import compiler
 from crossfeed.serving.sql.postgres.analyzer import Analyzer
+from tests.serving.dialect.random_joins import generate_join_query
 from tests.serving.dialect.random_queries import QueryGenerator
 from tests.serving.dialect.random_shapes import ShapeGenerator
 from tests.serving.dialect.reference import Verdict, compare_answers, fetch_answer, has_outer_order
@@ -15,6 +17,12 @@ from tests.serving.dialect.views import VIEWS
 from tests.serving.gateway import Gateway, load_view
 
 SWITCH_NAMES = [field.name for field in dataclasses.fields(Shortcuts)]
+
+
+def is_new_reduction(reducer, match, largest_cost):
+    source, target = (reducer._tables[number] for number in (match.source_number, match.target_number))
+    key_types = source.scan.get_type(match.source_key), target.scan.get_type(match.target_key)
+    return match not in target.reductions and joins._have_same_encoding(*key_types)
 
 
 def list_repeated_shapes(label, seeds):
@@ -26,10 +34,17 @@ def test_repeated_shapes_have_the_answers_of_postgres(reference, any_gateway, ti
     check_queries(reference, any_gateway, time_zone, list_repeated_shapes(time_zone, SEEDS[::4]), 0.03)
 
 
+def test_random_joins_have_the_answers_of_postgres(reference, any_gateway, monkeypatch):
+    monkeypatch.setattr(joins, "_MIN_REDUCED_ROW_COUNT", 0)  # These views are too small for reductions.
+    monkeypatch.setattr(joins.JoinReducer, "_is_worthwhile", is_new_reduction)
+    check_queries(reference, any_gateway, "UTC", list(map(generate_join_query, SEEDS[::2])), 0)
+
+
 @pytest.mark.parametrize("switch_name", SWITCH_NAMES)
 def test_switch_changes_no_answer(unsharded_gateway, tmp_path, switch_name):
     queries = list_repeated_shapes(switch_name, SEEDS[::8])
     queries += [QueryGenerator(f"{switch_name} {seed}").generate_query() for seed in SEEDS[::4]]
+    queries += map(generate_join_query, SEEDS[1::20])
     with Gateway(tmp_path) as plain_gateway:
         plain_gateway.context.shortcuts = Shortcuts(**{switch_name: False})
         for name, sql in VIEWS.items():
