@@ -15,7 +15,7 @@ from crossfeed.model.types import quote_literal
 from crossfeed.serving.errors import SqlError
 from crossfeed.serving.sql.analysis.catalog import Catalog, Volatility
 from crossfeed.serving.sql.postgres.server import PostgresServer
-from crossfeed.serving.sql.templates.fallback_runner import register_fallback
+from crossfeed.serving.sql.templates.fallback_runner import register_fallback, register_zone_offsets
 from crossfeed.serving.sql.templates.registry import TEMPLATES
 from crossfeed.serving.sql.templates.result_sizes import register_size_check
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call, SortItem
@@ -268,6 +268,7 @@ def checker(reference, tmp_path_factory):
     server = PostgresServer(tmp_path_factory.mktemp("fallback") / "postgres")
     with reference.connect() as postgres, open_database(Optimizer.SAFE, threads=1) as database:
         register_fallback(database, server)
+        register_zone_offsets(database, server)
         register_size_check(database, 2**28)
         yield TemplateChecker(postgres, database)
     server.stop()

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.serving.dialect.reference import Verdict, compare_query
+from tests.serving.dialect.test_answers import check_queries
 from tests.serving.gateway import load_view
 
 # DuckDB's rules for these lag behind, or lack old or irregular transitions. Chicago's are the same.
@@ -64,3 +65,26 @@ def test_session_zone(reference, gateway, zone):
 def test_named_zone(reference, gateway, zone):
     outputs = f"tz AT TIME ZONE '{zone}', ts AT TIME ZONE '{zone}', date_trunc('day', tz, '{zone}')"
     check_in_zone(reference, gateway, "UTC", [f"SELECT ts, {outputs} FROM moments"])
+
+
+def test_kernel_groups_by_the_calendar_of_a_zone_with_other_rules(reference, unsharded_gateway):
+    rows_sql = (
+        "SELECT TIMESTAMPTZ '2018-01-01 00:00:00+00' + to_seconds(i * 311) AS moment FROM range(120000) t(i)"
+    )
+    reference.load_view("instants", rows_sql)
+    load_view(unsharded_gateway.database, "instants", rows_sql)
+    keys = [
+        "date_trunc('day', moment)",
+        "date_trunc('hour', moment)",
+        "moment::date",
+        "extract(hour FROM moment)",
+    ]
+    keys += [
+        "to_char(moment, 'YYYY-MM-DD HH24')",
+        "date_trunc('week', moment AT TIME ZONE 'America/Sao_Paulo')",
+    ]
+    queries = [f"SELECT {key}, count(*) FROM instants GROUP BY 1" for key in keys]
+    check_queries(reference, unsharded_gateway, "America/Sao_Paulo", queries, max_refused_share=0)
+    with unsharded_gateway.connect(options="-c TimeZone=America/Sao_Paulo") as connection:
+        for sql in queries:
+            assert "aggregated by the kernel" in connection.execute(f"EXPLAIN {sql}").fetchone()[0]

@@ -21,7 +21,7 @@ from crossfeed.serving.scan.local_query import LocalQuery
 from crossfeed.serving.scan.plan import ScanContext
 from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.sql.postgres.server import PostgresServer
-from crossfeed.serving.sql.templates.fallback_runner import register_fallback
+from crossfeed.serving.sql.templates.fallback_runner import register_fallback, register_zone_offsets
 from crossfeed.serving.sql.templates.result_sizes import register_size_check
 from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.instance import (
@@ -70,6 +70,7 @@ class QueryDatabase:
         self.buffer_pool = BufferPool(cache_directory / "segments", limits.row_bytes)
         self._expression_database = open_expression_database(limits)
         for instance in (self._instance, self._expression_database):
+            register_zone_offsets(instance, self._fallback_server)
             register_size_check(
                 instance, max(limits.unspillable_bytes // limits.thread_count, _MIN_CALL_BYTES)
             )

@@ -38,9 +38,8 @@ class FallbackRequest(msgspec.Struct, frozen=True, array_like=True):
     date_style: str
 
 
-def register_fallback(instance: duckdb.DuckDBPyConnection, server: PostgresServer) -> "FallbackRunner":
-    """Define `OFFSET_FUNCTION` and `FALLBACK_FUNCTION(request, connection id, query id, item, row count)`."""
-    runner = FallbackRunner(server)
+def register_zone_offsets(instance: duckdb.DuckDBPyConnection, server: PostgresServer) -> None:
+    """Define `OFFSET_FUNCTION`."""
 
     def run_query(sql: str) -> list[list[str | None]]:
         with server.borrow_connection(_ROLE_NAME, {}) as connection:
@@ -58,6 +57,11 @@ def register_fallback(instance: duckdb.DuckDBPyConnection, server: PostgresServe
     instance.create_function(  # type: ignore[call-overload]
         OFFSET_FUNCTION, find_offsets, ["VARCHAR", "BOOLEAN", "BIGINT"], "BIGINT", type="arrow"
     )
+
+
+def register_fallback(instance: duckdb.DuckDBPyConnection, server: PostgresServer) -> "FallbackRunner":
+    """Define `FALLBACK_FUNCTION(request, connection id, query id, item, row count)`."""
+    runner = FallbackRunner(server)
     instance.create_function(  # type: ignore[call-overload]
         FALLBACK_FUNCTION,
         runner.evaluate_vector,
