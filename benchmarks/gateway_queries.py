@@ -32,8 +32,9 @@ ROWS_SQL = """
     FROM range({row_count}) t(i)
 """
 GROUP_SQL = "SELECT tier, count(*), sum(amount) FROM freight WHERE order_id > {n} GROUP BY 1 ORDER BY 1"
-# Each run has a new {n}, so that the result cache answers none. `%s` sends it as a parameter.
+# Each run has a new {n}, so that no cached result answers it. `%s` sends it as a parameter.
 QUERIES = {
+    "constant": "SELECT 1",
     "no view": "SELECT {n}",
     "lookup": "SELECT * FROM freight WHERE order_id = {n}",
     "lookup, parameter": "SELECT * FROM freight WHERE order_id = %s",
@@ -47,7 +48,7 @@ QUERIES = {
     """,
 }
 ENDLESS_SQL = "SELECT max(a.order_id + b.order_id + c.order_id + {n}) FROM freight a, freight b, freight c"
-NUMBERS = itertools.count(1000)
+NUMBERS = itertools.count(1)
 
 
 def time_query(connection, sql):
@@ -63,14 +64,14 @@ def read_cpu_seconds(pipeline):
     return sum(sum(process.cpu_times()[:2]) for process in processes)
 
 
-def measure_overhead(pipeline, connection, run_count=200):
+def measure_overhead(pipeline, connection, run_count=1000):
     for name, sql in QUERIES.items():
         for _ in range(10):
             time_query(connection, sql)
         cpu_seconds = read_cpu_seconds(pipeline)
         times = [time_query(connection, sql) for _ in range(run_count)]
         cpu_milliseconds = (read_cpu_seconds(pipeline) - cpu_seconds) * 1000 / run_count
-        print(f"{name:20} median {np.median(times):5.1f} ms, CPU {cpu_milliseconds:5.1f} ms")
+        print(f"{name:20} median {np.median(times):5.2f} ms, CPU {cpu_milliseconds:5.2f} ms")
 
 
 def measure_isolation(pipeline, connection):
