@@ -29,7 +29,7 @@ def test_step_is_refused_only_if_its_join_exceeds_the_limit(condition, result_co
         return run_local_step([dataflow], step, {(mirror.name, 0): changes})[0]
 
     plan, orders = plan_sql(NON_DIMENSION_SQL + condition, TABLES), [(key, 1, key) for key in range(100)]
-    dataflow = Dataflow(plan, [PartitionRange()], 0)
+    dataflow = Dataflow([plan], [PartitionRange()], 0)
     load_table("rates", [(key, 2, "gold", 1) for key in range(100)], Step(1, False, False))
     dataflow.end_version(1)
     with pytest.raises(StepTooLargeError):

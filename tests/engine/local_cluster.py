@@ -22,7 +22,7 @@ class LocalCluster:
     def __init__(self, plan, worker_count, hot_key_row_count=10**9):
         self.plan = plan
         ranges = split_partitions(worker_count)
-        self.dataflows = [Dataflow(plan, ranges, index) for index in range(worker_count)]
+        self.dataflows = [Dataflow([plan], ranges, index) for index in range(worker_count)]
         self.stored_view = build_stored_view(plan)
         self.hot_key_row_count = hot_key_row_count
         layouts = self.dataflows[0].layouts
@@ -53,7 +53,7 @@ class LocalCluster:
         results = run_local_step(self.dataflows, step, changes, look_up)
         self._next_row_id = max(result.next_row_id for result in results)
         self.hot_keys = advance_hot_keys(self.hot_keys, self.list_hot_key_reports(results))
-        self.errors = merge_errors(result.errors for result in results)
+        self.errors = merge_errors(result.errors[self.plan.view.name] for result in results)
         for dataflow, result in zip(self.dataflows, results, strict=True):
             for name, delta in result.deltas.items():
                 for rows in (delta.deleted, delta.inserted):

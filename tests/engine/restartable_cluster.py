@@ -16,6 +16,6 @@ class RestartableCluster(RandomHotKeyCluster):
             self.restart_worker(index)
 
     def restart_worker(self, index):
-        self.dataflows[index] = dataflow = Dataflow(self.plan, split_partitions(len(self.dataflows)), index)
+        self.dataflows[index] = dataflow = Dataflow([self.plan], split_partitions(len(self.dataflows)), index)
         for name, relation in dataflow.relations.items():
             relation.load_rows(dataflow.get_held_range(name).filter_rows(self.stored[name]))

@@ -30,7 +30,7 @@ def test_initial_copy_gets_the_error_columns_of_the_migrated_plan(tmp_path):
     store, old_plan, new_plan = LocalObjectStore(tmp_path), plan_select("amount"), plan_select("amount, tax")
     [old_mirror], [mirror] = old_plan.mirrors, new_plan.mirrors
     changes = Changes.from_rows(pa.table({"id": [1], "amount": [10]})).conform_to(old_mirror.table)
-    dataflow, step = Dataflow(old_plan, [ALL_PARTITIONS], 0), Step(1, False, False, {}, {}, 1000)
+    dataflow, step = Dataflow([old_plan], [ALL_PARTITIONS], 0), Step(1, False, False, {}, {}, 1000)
     [result] = run_local_step([dataflow], step, {(old_mirror.name, 0): changes})
     writer = LayerWriter(store, "layers/origin", ALL_PARTITIONS)
     writer.add_deltas(result.deltas)

@@ -1,4 +1,4 @@
-"""One view's graph of operators, run over one range of partitions.
+"""One group's graph of operators, run over one range of partitions.
 
 An operator starts once its inputs have finished, and runs until it finishes or exchanges rows. When none can
 go on, the exchanges of all waiting operators travel in one round. No decision here depends on the data, so
@@ -11,11 +11,12 @@ from graphlib import TopologicalSorter
 from typing import Any
 
 from crossfeed.engine.distribution.routing import Channel, Delivery, Received, Round, Router
+from crossfeed.engine.distribution.shared_hot_keys import HotKeyRules
 from crossfeed.engine.expressions import ExpressionEvaluator
-from crossfeed.engine.graph import build_operators
+from crossfeed.engine.graph import list_operators
 from crossfeed.engine.mirrors.partial_mirror import Lookups
-from crossfeed.engine.operators.base import OperatorResult, OperatorRun, RangeState
-from crossfeed.engine.relations.layout import build_layouts
+from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
+from crossfeed.engine.relations.layout import RelationLayout, build_layouts
 from crossfeed.engine.relations.relation import Relation
 from crossfeed.engine.step import Step, StepContext, StepResult
 from crossfeed.model.changes import Changes
@@ -24,26 +25,53 @@ from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
 from crossfeed.model.row_errors import merge_errors
 
+_PLAIN_STEP = Step(0, has_partial_moves=False, is_exact=True)
+
 
 class Dataflow:
-    """The state of `plan` for `ranges[range_index]`. For use by one thread at a time.
+    """The state of a group's `plans` for `ranges[range_index]`. For use by one thread at a time.
 
     Steps form versions, whose numbers rise. Any number of versions can be rolled back until their commit.
     """
 
-    def __init__(self, plan: Plan, ranges: Sequence[PartitionRange], range_index: int) -> None:
-        self.layouts = build_layouts(plan)
-        self.relations = {
-            name: Relation(layout.schema, layout.error_names)
-            for name, layout in self.layouts.items()
-            if name != plan.view.name
-        }
+    def __init__(self, plans: Sequence[Plan], ranges: Sequence[PartitionRange], range_index: int) -> None:
+        self.layouts: dict[str, RelationLayout] = {}
+        self.relations: dict[str, Relation] = {}
+        self.operators: dict[str, Operator] = {}
         self._range = ranges[range_index]
         self._router = Router(ranges, range_index)
-        self.operators = build_operators(
-            RangeState(plan, self.layouts, self.relations, self._router, ExpressionEvaluator())
-        )
+        self._evaluator = ExpressionEvaluator()
+        self._hot_key_rules = HotKeyRules(())
         self._last_version: int | None = 0  # None while a version is open.
+        self.set_plans(plans)
+
+    def set_plans(self, plans: Sequence[Plan]) -> None:
+        """Add and remove views after a commit. Relations that stay keep their rows, and new ones are empty.
+
+        The next steps must have a `Fill` for each new stage whose input 0 is not new, and no hot key that
+        conflicts with the new `HotKeyRules`.
+        """
+        self.layouts = {name: layout for plan in plans for name, layout in build_layouts(plan).items()}
+        view_names = {plan.view.name for plan in plans}
+        for name in self.relations.keys() - self.layouts.keys():
+            del self.relations[name]
+        for name, layout in self.layouts.items():
+            if name not in self.relations and name not in view_names:
+                self.relations[name] = Relation(layout.schema, layout.error_names)
+        rules, previous = HotKeyRules(plans), self.operators
+        changed_names = rules.spreadable_names ^ self._hot_key_rules.spreadable_names
+        self._hot_key_rules, self.operators, self._operator_names = rules, {}, {}
+        for plan in plans:
+            arguments = (self.layouts, self.relations, self._router, self._evaluator, rules.spreadable_names)
+            constructors = list_operators(RangeState(plan, *arguments))
+            self._operator_names[plan.view.name] = list(constructors)
+            for name in (name for name in constructors if name not in self.operators):
+                is_kept = name in previous and changed_names.isdisjoint(
+                    previous[name].list_inputs(_PLAIN_STEP)
+                )
+                self.operators[name] = previous.pop(name) if is_kept else constructors[name]()
+        for operator in previous.values():
+            operator.close()
 
     def get_held_range(self, relation_name: str) -> PartitionRange:
         """Return the partitions of a relation that this dataflow holds."""
@@ -63,8 +91,14 @@ class Dataflow:
         deltas = self._read_owned_deltas(step, results)
         for relation in self.relations.values():
             relation.end_step()
-        errors = merge_errors(result.errors for result in results.values())
-        return StepResult(deltas, context.next_row_id + 1, context.lookups, context.hot_key_reports, errors)
+        errors = {
+            view_name: merge_errors(results[name].errors for name in names)
+            for view_name, names in self._operator_names.items()
+        }
+        reports = self._hot_key_rules.merge_reports(context.hot_key_reports, step.hot_keys)
+        return StepResult(
+            deltas, context.next_row_id + 1, context.lookups, reports, errors, context.watermarks
+        )
 
     def apply_delta(self, relation_name: str, delta: Delta) -> None:
         """Apply, in place of steps, what another replica has computed."""

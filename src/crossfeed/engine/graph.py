@@ -1,5 +1,8 @@
 """Lowers a plan to a graph of operators."""
 
+from collections.abc import Callable
+from functools import partial
+
 from crossfeed.engine.operators.aggregate import AggregateOperator
 from crossfeed.engine.operators.base import Operator, RangeState
 from crossfeed.engine.operators.binding_check import BindingCheckOperator
@@ -11,34 +14,38 @@ from crossfeed.engine.operators.top_rows import TopRowsOperator
 from crossfeed.engine.operators.union_all import UnionAllOperator
 from crossfeed.engine.operators.unnest import UnnestOperator
 from crossfeed.engine.relations.binding import split_view
-from crossfeed.engine.relations.layout import FLAT_ERRORS_NAME
+from crossfeed.engine.relations.layout import get_flat_errors_name
 from crossfeed.model.operations import Aggregate, TopRows, UnionAll, Unnest
 from crossfeed.model.plan import Stage
 
 
-def build_operators(state: RangeState) -> dict[str, Operator]:
-    """Return the operators of `state.plan` by name. Their order is the same in every range."""
+def list_operators(state: RangeState) -> dict[str, Callable[[], Operator]]:
+    """Return the constructors of the operators of `state.plan` by name, in the same order in every range."""
     plan = state.plan
-    operators: dict[str, Operator] = {
-        mirror.name: (MirrorOperator if mirror.table.primary_key else KeylessMirrorOperator)(mirror, state)
+    operators: dict[str, Callable[[], Operator]] = {
+        mirror.name: partial(
+            MirrorOperator if mirror.table.primary_key else KeylessMirrorOperator, mirror, state
+        )
         for mirror in plan.mirrors
     }
     for stage in plan.stages[:-1]:
         match stage:
             case Stage():
                 local_name = f"{stage.name}.local"
-                operators[local_name] = JoinOperator(stage, state)
-                operators[stage.name] = ExchangeOperator(stage.name, local_name, state)
+                operators[local_name] = partial(JoinOperator, stage, state)
+                operators[stage.name] = partial(ExchangeOperator, stage.name, local_name, state)
             case Aggregate():
-                operators[stage.name] = AggregateOperator(stage, state)
+                operators[stage.name] = partial(AggregateOperator, stage, state)
             case TopRows():
-                operators[stage.name] = TopRowsOperator(stage, state)
+                operators[stage.name] = partial(TopRowsOperator, stage, state)
             case UnionAll():
-                operators[stage.name] = UnionAllOperator(stage, state)
+                operators[stage.name] = partial(UnionAllOperator, stage, state)
             case Unnest():
-                operators[stage.name] = UnnestOperator(stage, state)
+                operators[stage.name] = partial(UnnestOperator, stage, state)
     fact_stage = split_view(plan).fact_stage
-    operators[fact_stage.name] = JoinOperator(fact_stage, state)
-    if plan.binding and FLAT_ERRORS_NAME in state.relations:
-        operators[f"{fact_stage.name}.check"] = BindingCheckOperator(plan.binding, fact_stage.name, state)
+    operators[fact_stage.name] = partial(JoinOperator, fact_stage, state)
+    if plan.binding and get_flat_errors_name(plan) in state.relations:
+        operators[f"{fact_stage.name}.check"] = partial(
+            BindingCheckOperator, plan.binding, fact_stage.name, state
+        )
     return operators

@@ -1,5 +1,6 @@
 """One step of a version: what all ranges agree on, what their operators share, and its result."""
 
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -7,6 +8,7 @@ import numpy as np
 from crossfeed.columnar.arrays import Indexes
 from crossfeed.columnar.indexed_table import NO_LIMIT
 from crossfeed.engine.distribution.routing import Channel, Router
+from crossfeed.engine.joins.fill import Fill
 from crossfeed.engine.mirrors.partial_mirror import PartialAccess
 from crossfeed.model.access import LookupTotals
 from crossfeed.model.changes import Changes
@@ -28,6 +30,7 @@ class Step:
         hot_key_row_count: The rows from which a key is reported as hot.
         is_relayed: Whether rows travel through one range of each group (see `routing`).
         max_join_growth: By how many tuples a join may multiply its added left side, if that is limited.
+        fills: By the name of each new stage whose input 0 had rows before it.
     """
 
     first_row_id: int
@@ -38,6 +41,7 @@ class Step:
     hot_key_row_count: int = NO_LIMIT
     is_relayed: bool = False
     max_join_growth: int | None = None
+    fills: dict[str, Fill] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -46,25 +50,28 @@ class StepResult:
 
     Attributes:
         hot_key_reports: By the name of each spreadable relation.
-        errors: All that this range has after the step, not only the new ones.
+        errors: By the name of each view's stage, all that this range has after the step, not only new ones.
+        watermarks: By the name of each stage in `Step.fills`, this range's proposal for the next step.
     """
 
     deltas: dict[str, Delta]
     next_row_id: int
     lookups: dict[str, LookupTotals]
     hot_key_reports: dict[str, HotKeyReport]
-    errors: ViewErrors
+    errors: dict[str, ViewErrors]
+    watermarks: dict[str, int]
 
 
 class StepContext:
-    """Operators remove their `inputs`, and add to `lookups` and `hot_key_reports`."""
+    """Operators remove their `inputs`, and add to `lookups`, `hot_key_reports` and `watermarks`."""
 
     def __init__(self, step: Step, inputs: dict[Channel, Changes], router: Router) -> None:
         self.step = step
         self.inputs = inputs
         self.next_row_id = step.first_row_id
         self.lookups: dict[str, LookupTotals] = {}
-        self.hot_key_reports: dict[str, HotKeyReport] = {}
+        self.hot_key_reports: dict[str, list[HotKeyReport]] = defaultdict(list)
+        self.watermarks: dict[str, int] = {}
         self._router = router
 
     def allocate_row_ids(self, count: int) -> Indexes:

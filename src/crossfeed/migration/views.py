@@ -52,7 +52,7 @@ def recompute_views(config: Config, storage: PipelineStorage) -> None:
 def _recompute_view(config: Config, store: ObjectStore, plan: Plan, record: ViewRecord) -> ViewRecord:
     old_layers, prefix = read_manifest(store, record.manifest).layers, create_name_prefix(record)
     ranges = list_stored_ranges((p for layer in old_layers for p in layer), _MAX_RANGE_COUNT)
-    dataflows = [Dataflow(plan, ranges, index) for index in range(len(ranges))]
+    dataflows = [Dataflow([plan], ranges, index) for index in range(len(ranges))]
     record = replace(record, hot_keys={})
     layers: list[Layer] = []
     for inputs in _read_mirrors(store, plan, old_layers):
@@ -69,7 +69,7 @@ def _recompute_view(config: Config, store: ObjectStore, plan: Plan, record: View
             record,
             next_row_id=max(result.next_row_id for result in results),
             hot_keys=advance_hot_keys(record.hot_keys, [result.hot_key_reports for result in results]),
-            errors=merge_errors(result.errors for result in results),
+            errors=merge_errors(result.errors[plan.view.name] for result in results),
         )
     return replace(
         record,

@@ -163,13 +163,18 @@ class Replica:
         share, data = writer.finish_or_defer(request.max_deferred_size)
         pieces = [replace(p, partitions=self._dataflow.get_held_range(p.relation)) for p in share]
         done = StepDone(
-            tuple(pieces), result.next_row_id, mirrors, result.hot_key_reports, result.errors, data
+            tuple(pieces),
+            result.next_row_id,
+            mirrors,
+            result.hot_key_reports,
+            result.errors[self._plan.view.name],
+            data,
         )
         self._open_version, self.has_run_last_version = request.target, True
         return done
 
     def _create_dataflow(self) -> Dataflow:
-        return Dataflow(self._plan, self._ranges, self._id.range_index)
+        return Dataflow([self._plan], self._ranges, self._id.range_index)
 
     def _read_inputs(self, request: RunStep) -> dict[Channel, Changes]:
         parts = defaultdict(list)

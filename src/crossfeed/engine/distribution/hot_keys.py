@@ -26,7 +26,6 @@ from crossfeed.columnar.indexed_table import NO_LIMIT, NO_SLOTS
 from crossfeed.engine.distribution.partitioning import (
     assign_partitions,
     compute_key_digests,
-    find_spreadable_relations,
 )
 from crossfeed.engine.distribution.routing import ALL_RANGES, Delivery, Received, Router
 from crossfeed.engine.joins.tuples import TupleReader, Tuples, take_tuples
@@ -109,11 +108,11 @@ class HotKeyJoin:
         relations: Mapping[str, Relation],
         layouts: Mapping[str, RelationLayout],
         router: Router,
+        spreadable: Collection[str],
     ) -> None:
         self._stage = stage
         self._router = router
         self._driver = relations[stage.inputs[0]]
-        spreadable = find_spreadable_relations(plan)
         self._spreadable_indexes = {name: i for i, name in enumerate(stage.inputs) if name in spreadable}
         self._inputs = {
             n: _PartitionKeyIndex(relations[n], layouts[n].get_stored_names(plan.get_partition_key(n)))

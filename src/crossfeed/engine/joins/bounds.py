@@ -25,9 +25,14 @@ class TermBounds:
         self._terms: dict[int, list[Expression]] = {}
         for term in binding.terms:
             self._terms.setdefault(term.arguments[0].input_index, []).append(term)
-        for index in self._terms:
-            reader.relations[index].insert_listeners.append(functools.partial(self._include_rows, index))
+        self._listeners = {index: functools.partial(self._include_rows, index) for index in self._terms}
+        for index, listener in self._listeners.items():
+            reader.relations[index].insert_listeners.append(listener)
         self._recompute_bounds()
+
+    def close(self) -> None:
+        for index, listener in self._listeners.items():
+            self._reader.relations[index].insert_listeners.remove(listener)
 
     def excludes_failures(self) -> bool:
         if self._has_failed or self._binding.safety_condition is None:

@@ -41,6 +41,7 @@ import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, Mask, find_distinct_rows, find_members
 from crossfeed.engine.expressions import ExpressionEvaluator
+from crossfeed.engine.joins.fill import DriverDelta
 from crossfeed.engine.joins.join_index import JoinKeys
 from crossfeed.engine.joins.lineage import Lineage
 from crossfeed.engine.joins.tuple_evaluator import TupleEvaluator
@@ -89,7 +90,9 @@ class DeltaJoin:
         evaluator: ExpressionEvaluator,
         lineage: Lineage | None = None,
         max_growth: int | None = None,
+        driver: DriverDelta | None = None,
     ) -> None:
+        self._driver = driver or DriverDelta.from_relation(reader.relations[0])
         self._max_growth = max_growth
         self.evaluator = TupleEvaluator(reader, evaluator)
         self._lineage = lineage
@@ -104,7 +107,7 @@ class DeltaJoin:
         A tuple may have -1 for an input that just supplies values.
         """
         value_only_inputs = _find_value_only_inputs(self._reader.stage)
-        tuples = [self._relations[0].deleted]
+        tuples = [self._driver.deleted]
         for right, join in self._joins.items():
             if right in value_only_inputs:
                 parts = [pad_tuples(tuples)]
@@ -126,7 +129,7 @@ class DeltaJoin:
 
     def find_added(self) -> Tuples:
         """Return the tuples that the step adds."""
-        tuples = [self._relations[0].added]
+        tuples = [self._driver.added]
         for right, join in self._joins.items():
             parts = [
                 self._join_next_input(tuples, AFTER_STEP, uses_conditions=True, max_growth=self._max_growth)[
@@ -188,8 +191,10 @@ class DeltaJoin:
         self, input_index: int, slots: Indexes, input_count: int, uses_conditions: bool
     ) -> tuple[Indexes, Tuples]:
         """Return the tuples of U that have `slots` of one input, and each one's index in `slots`."""
-        origins, tuples = np.arange(len(slots)), [slots]
-        if input_index > 0:
+        if input_index == 0:
+            selection = self._driver.find_admitted(slots)
+            origins, tuples = np.arange(len(slots))[selection], [slots[selection]]
+        else:
             batches = self._match_unchanged_left(input_index, slots, uses_conditions)
             origins, tuples = _concatenate_matches(
                 [self._select_matches(*batch, uses_conditions) for batch in batches]

@@ -22,6 +22,7 @@ from crossfeed.columnar.arrays import Indexes, compare_arrays, find_members, nor
 from crossfeed.columnar.hashing import hash_columns
 from crossfeed.columnar.indexed_table import NO_SLOTS
 from crossfeed.engine.expressions import ExpressionEvaluator
+from crossfeed.engine.joins.fill import DriverDelta
 from crossfeed.engine.joins.lineage import Lineage
 from crossfeed.engine.joins.tuple_evaluator import TupleEvaluator
 from crossfeed.engine.joins.tuples import TupleReader, Tuples, concatenate_tuples, pad_tuples, take_tuples
@@ -37,9 +38,12 @@ _MAX_EXCESS_RESULT_COUNT = 15
 class LimitedJoin:
     """For one step of a stage that is one inner join."""
 
-    def __init__(self, reader: TupleReader, evaluator: ExpressionEvaluator, lineage: Lineage) -> None:
+    def __init__(
+        self, reader: TupleReader, evaluator: ExpressionEvaluator, lineage: Lineage, driver: DriverDelta
+    ) -> None:
         assert reader.stage.match_limit
         self._reader = reader
+        self._driver = driver
         self._evaluator = evaluator
         self._lineage = lineage
         self._limit = reader.stage.match_limit.count
@@ -66,7 +70,7 @@ class LimitedJoin:
         prefixes = self._merge_prefixes(stored, new, truncated)
         too_short = np.setdiff1d(truncated, prefixes[0][compute_ranks(prefixes[0]) == self._limit - 1])
         self._is_truncated[too_short] = False
-        incomplete = np.append(too_short, self._reader.relations[0].added)
+        incomplete = np.append(too_short, self._driver.added)
         prefixes = concatenate_tuples(
             [
                 take_tuples(prefixes, ~find_members(prefixes[0], too_short)),
@@ -94,7 +98,8 @@ class LimitedJoin:
         slots = self._reader.relations[1].added
         keys = self._reader.right_indexes[1].read_keys(slots)
         for rows, left_slots in self._reader.left_indexes[1].iterate_matches(keys, UNCHANGED):
-            yield take_tuples([left_slots, slots[rows]], ~is_skipped[left_slots])
+            matches = take_tuples([left_slots, slots[rows]], ~is_skipped[left_slots])
+            yield take_tuples(matches, self._driver.find_admitted(matches[0]))
 
     def _iterate_all_matches(self, left_slots: Indexes) -> Iterator[Tuples]:
         """Yield batches of the key matches of `left_slots`. A row whose key is an error is padded."""

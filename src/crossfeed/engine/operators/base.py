@@ -1,7 +1,7 @@
 """The interface of operators: from the deltas of their inputs to an output delta and errors."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Generator, Mapping, Sequence
+from collections.abc import Collection, Generator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -19,13 +19,17 @@ from crossfeed.model.row_errors import NO_ERRORS, ErrorSample, ViewErrors
 
 @dataclass(frozen=True)
 class RangeState:
-    """What the operators of one partition range share. `relations` are all of their durable state."""
+    """What the operators of one partition range share. `relations` are all of their durable state.
+
+    `plan` is that of any view which needs the operator. The other attributes cover the whole group.
+    """
 
     plan: Plan
     layouts: Mapping[str, RelationLayout]
     relations: Mapping[str, Relation]
     router: Router
     evaluator: ExpressionEvaluator
+    spreadable_names: Collection[str]
 
 
 class OperatorResult(NamedTuple):
@@ -59,6 +63,9 @@ class Operator(ABC):
 
     def clear_caches(self) -> None:  # noqa: B027
         """Forget what was derived from the relations, which have changed other than by a step."""
+
+    def close(self) -> None:  # noqa: B027
+        """Detach from the relations, which outlive the operator if another view needs them."""
 
 
 class LocalOperator(Operator):

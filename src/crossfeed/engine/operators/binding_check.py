@@ -11,11 +11,12 @@ from crossfeed.columnar.arrays import get_validity
 from crossfeed.engine.distribution.hot_keys import HotKeyJoin
 from crossfeed.engine.joins.bounds import TermBounds
 from crossfeed.engine.joins.delta_join import DeltaJoin
+from crossfeed.engine.joins.fill import Driver, DriverDelta
 from crossfeed.engine.joins.lineage import Lineage
 from crossfeed.engine.joins.tuples import TupleReader, split_tuples, take_tuples
 from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
 from crossfeed.engine.relations.error_causes import sample_recorded_errors
-from crossfeed.engine.relations.layout import FACT_ERRORS_NAME, FLAT_ERRORS_NAME, get_checked_stage
+from crossfeed.engine.relations.layout import get_checked_stage, get_fact_errors_name, get_flat_errors_name
 from crossfeed.engine.step import Step, StepContext
 from crossfeed.model.deltas import Delta
 from crossfeed.model.plan import Binding
@@ -33,10 +34,17 @@ class BindingCheckOperator(Operator):
         # Readers evaluate the conjuncts on dimensions in order, so a later one must not hide a failure.
         self._reader = TupleReader(stage, state.relations, state.layouts, binding.fact_input_count)
         self._reader.create_indexes()
-        self._hot_keys = HotKeyJoin(state.plan, stage, state.relations, state.layouts, state.router)
-        self._errors = Lineage(state.relations[FLAT_ERRORS_NAME], self._reader)
+        self._hot_keys = HotKeyJoin(
+            state.plan, stage, state.relations, state.layouts, state.router, state.spreadable_names
+        )
+        self._driver = Driver(state.relations[stage.inputs[0]])
+        self._errors = Lineage(state.relations[get_flat_errors_name(state.plan)], self._reader)
         self._bounds = TermBounds(binding, self._reader, state.evaluator)
-        names = {FLAT_ERRORS_NAME, FACT_ERRORS_NAME, *stage.inputs[binding.fact_input_count :]}
+        names = {
+            get_flat_errors_name(state.plan),
+            get_fact_errors_name(state.plan),
+            *stage.inputs[binding.fact_input_count :],
+        }
         self._relations_with_errors = [item for name, item in state.relations.items() if name in names]
 
     def list_inputs(self, step: Step) -> Sequence[str]:
@@ -47,13 +55,20 @@ class BindingCheckOperator(Operator):
         copies = yield from self._hot_keys.exchange_copies(hot_keys)
         has_errors = any(len(item.list_error_slots()) for item in self._relations_with_errors)
         with self._hot_keys.include_copies(hot_keys, copies):
+            driver = self._driver.compute_delta(context.step.fills.get(self._reader.stage.name))
             if (any(deltas) or copies) and (has_errors or not self._bounds.excludes_failures()):
-                self._check_changed_tuples()
+                self._check_changed_tuples(driver)
         errors = self._reader.sample_right_key_errors(self._first_dimension, self._state.router.range_index)
         return OperatorResult(None, ViewErrors(errors + sample_recorded_errors(self._errors.relation)))
 
-    def _check_changed_tuples(self) -> None:
-        join = DeltaJoin(self._reader, self._state.evaluator, self._errors)
+    def clear_caches(self) -> None:
+        self._driver.clear_cache()
+
+    def close(self) -> None:
+        self._bounds.close()
+
+    def _check_changed_tuples(self, driver: DriverDelta) -> None:
+        join = DeltaJoin(self._reader, self._state.evaluator, self._errors, driver=driver)
         if len(self._errors.relation.list_error_slots()):
             self._errors.delete_tuples(join.find_deleted_candidates())
         added = self._hot_keys.select_own_tuples(join.find_added())

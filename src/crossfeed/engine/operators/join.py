@@ -14,13 +14,14 @@ from crossfeed.columnar.arrays import get_arrays
 from crossfeed.engine.distribution.hot_keys import HotKeyJoin
 from crossfeed.engine.distribution.partitioning import assign_group_partitions, assign_partitions, hash_groups
 from crossfeed.engine.joins.delta_join import DeltaJoin
+from crossfeed.engine.joins.fill import Driver, DriverDelta
 from crossfeed.engine.joins.limited_join import LimitedJoin
 from crossfeed.engine.joins.lineage import Lineage
 from crossfeed.engine.joins.tuple_evaluator import EvaluatedTuples
 from crossfeed.engine.joins.tuples import TupleReader
 from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
 from crossfeed.engine.relations.error_causes import sample_recorded_errors
-from crossfeed.engine.relations.layout import FACT_ERRORS_NAME, get_lineage_name
+from crossfeed.engine.relations.layout import get_fact_errors_name, get_lineage_name
 from crossfeed.engine.relations.relation import UNCHANGED
 from crossfeed.engine.step import Step, StepContext
 from crossfeed.model.deltas import Delta
@@ -38,13 +39,16 @@ class JoinOperator(Operator):
         self._layout = state.layouts[stage.name]
         self._reader = TupleReader(stage, state.relations, state.layouts)
         self._reader.create_indexes()
-        self._hot_keys = HotKeyJoin(state.plan, stage, state.relations, state.layouts, state.router)
+        self._hot_keys = HotKeyJoin(
+            state.plan, stage, state.relations, state.layouts, state.router, state.spreadable_names
+        )
+        self._driver = Driver(state.relations[stage.inputs[0]])
         output_names = [output.column.name for output in stage.outputs]
         self._partition_indexes = list(map(output_names.index, stage.partition_by))
         relation = state.relations.get(get_lineage_name(stage.name))
         self._lineage = Lineage(relation, self._reader) if relation else None
         is_view = stage.name == state.plan.view.name
-        self._fact_errors = state.relations.get(FACT_ERRORS_NAME) if is_view else None
+        self._fact_errors = state.relations.get(get_fact_errors_name(state.plan)) if is_view else None
 
     def list_inputs(self, step: Step) -> Sequence[str]:
         return self._stage.inputs
@@ -53,25 +57,31 @@ class JoinOperator(Operator):
         step, delta = context.step, None
         copies = yield from self._hot_keys.exchange_copies(step.hot_keys)
         with self._hot_keys.include_copies(step.hot_keys, copies):
-            context.hot_key_reports |= self._hot_keys.build_reports(
-                step.hot_keys, step.hot_key_row_count, step.first_row_id
-            )
-            if any(deltas) or copies:
-                delta = self._compute_delta(step)
+            reports = self._hot_keys.build_reports(step.hot_keys, step.hot_key_row_count, step.first_row_id)
+            for name, report in reports.items():
+                context.hot_key_reports[name].append(report)
+            driver = self._driver.compute_delta(fill := step.fills.get(self._stage.name))
+            if fill:
+                context.watermarks[self._stage.name] = self._driver.propose_watermark(fill)
+            if any(deltas) or copies or len(driver.added):
+                delta = self._compute_delta(step, driver)
         errors = self._reader.sample_right_key_errors(1, self._state.router.range_index)
         if self._fact_errors and not self._state.plan.binding:
             errors += sample_recorded_errors(self._fact_errors)
         return OperatorResult(delta, ViewErrors(errors))
 
-    def _compute_delta(self, step: Step) -> Delta:
+    def clear_caches(self) -> None:
+        self._driver.clear_cache()
+
+    def _compute_delta(self, step: Step, driver: DriverDelta) -> Delta:
         reader, hot_keys = self._reader, step.hot_keys.get(self._stage.name, NO_HOT_KEYS)
-        join = DeltaJoin(reader, self._state.evaluator, self._lineage, step.max_join_growth)
+        join = DeltaJoin(reader, self._state.evaluator, self._lineage, step.max_join_growth, driver)
         key_column_count = 1 + self._layout.key_count
         select_own_tuples = self._hot_keys.select_own_tuples
         truncation_flags = []
         if self._lineage:
             if self._stage.match_limit:
-                limited_join = LimitedJoin(reader, self._state.evaluator, self._lineage)
+                limited_join = LimitedJoin(reader, self._state.evaluator, self._lineage, driver)
                 added = join.evaluator.evaluate_tuples(limited_join.update_prefixes())
                 truncation_flags = [limited_join.get_truncation_flags(added.tuples)]
             else:

@@ -24,10 +24,6 @@ COPY_KEY_SCHEMA = pa.schema(
 GROUP_HASH_COLUMN = "group_hash"
 ERROR_MASK_COLUMN = "error_mask"
 ERROR_CAUSE_COLUMN = "error_cause"
-FACT_ERRORS_NAME = "errors.fact"
-"""The relation with a row for each of the view's stored rows that has an error."""
-FLAT_ERRORS_NAME = "errors.flat"
-"""The same for the flat rows of a view with late-bound dimensions."""
 
 _CAUSE_FIELD = pa.field(ERROR_CAUSE_COLUMN, pa.large_string())
 
@@ -96,7 +92,7 @@ def build_layouts(plan: Plan) -> dict[str, RelationLayout]:
             _can_have_errors(stage, layouts),
         )
         if has_errors and stage is fact_stage:
-            layouts[FACT_ERRORS_NAME], has_errors = _build_errors_layout(key_count), False
+            layouts[get_fact_errors_name(plan)], has_errors = _build_errors_layout(key_count), False
         layout = _build_stage_layout(stage.columns, key_count, stage.placement == "group", has_errors)
         layouts[stage.name] = replace(
             layout, is_replicated=plan.is_replicated(stage.name), origin=_find_origin(stage, layouts)
@@ -107,7 +103,9 @@ def build_layouts(plan: Plan) -> dict[str, RelationLayout]:
         [name] = ranking.inputs
         layouts[name] = replace(layouts[name], tie_breaker_name=ranking.order[-1][0])
     if plan.binding and _can_have_errors(checked := get_checked_stage(plan), layouts):
-        layouts[FLAT_ERRORS_NAME] = _build_errors_layout(_count_keys(checked, checked.key_inputs, layouts))
+        layouts[get_flat_errors_name(plan)] = _build_errors_layout(
+            _count_keys(checked, checked.key_inputs, layouts)
+        )
     return layouts
 
 
@@ -127,6 +125,16 @@ def build_stored_view(plan: Plan) -> StoredView:
     )
     fact = StoredRelation(stage.name, layouts[stage.name].key_count, split.fact_stage.columns)
     return StoredView(fact, split.outputs, dimensions, split.filters)
+
+
+def get_fact_errors_name(plan: Plan) -> str:
+    """Name the relation with a row for each of the view's stored rows that has an error."""
+    return f"errors.fact{plan.view.name.removeprefix('view')}"
+
+
+def get_flat_errors_name(plan: Plan) -> str:
+    """Like `get_fact_errors_name`, for the flat rows of a view with late-bound dimensions."""
+    return f"errors.flat{plan.view.name.removeprefix('view')}"
 
 
 def get_lineage_name(stage_name: str) -> str:

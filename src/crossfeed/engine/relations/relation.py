@@ -63,6 +63,7 @@ class Relation(IndexedTable):
     Attributes:
         added: The slots that the current step has added.
         deleted: The slots that the current step has deleted.
+        copy_slots: The slots of `include_copies`.
         error_slots: Includes each occupied slot in which one of the columns `error_names` is not NULL.
         insert_listeners: Called with the columns of all rows that are stored, for whatever reason.
     """
@@ -70,7 +71,7 @@ class Relation(IndexedTable):
     def __init__(self, schema: pa.Schema, error_names: Sequence[str] = ()) -> None:
         super().__init__(schema)
         self.key_names = tuple(get_key_names(schema))
-        self.added = self.deleted = self.error_slots = NO_SLOTS
+        self.added = self.deleted = self.error_slots = self.copy_slots = NO_SLOTS
         self.insert_listeners: list[Callable[[dict[str, pa.Array]], None]] = []
         self._error_names = error_names
         self._versions = [_Version()]
@@ -213,13 +214,13 @@ class Relation(IndexedTable):
         own_slots, states = (self.deleted, self.added), copies.column(_STATE_COLUMN).to_numpy()
         slots = self.insert(copies, _VERSIONED)
         try:
-            self.states[slots] = states
+            self.states[slots], self.copy_slots = states, slots
             self.deleted = np.concatenate([self.deleted, slots[states == _OLD]])
             self.added = np.concatenate([self.added, slots[states == _NEW]])
             yield
         finally:
             self.remove(slots)
-            self.deleted, self.added = own_slots
+            (self.deleted, self.added), self.copy_slots = own_slots, NO_SLOTS
 
     def read_delta(self) -> Delta | None:
         """Return the current step's changes, or None if it has none."""

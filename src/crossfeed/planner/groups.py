@@ -1,0 +1,97 @@
+"""Gives the relations of a view the names that they have in its group.
+
+A group is a sequence of plans in which equal names mean the same relation. So each view keeps a complete plan
+of its own, and a relation exists for as long as any plan has it.
+"""
+
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from crossfeed.model.operations import Operation
+from crossfeed.model.plan import Mirror, Plan, Stage
+from crossfeed.planner.emit import make_unique_name
+
+
+def create_group(plans: Sequence[Plan]) -> list[Plan]:
+    """Return `plans` with one mirror for each table that they read in full, and with equal stages shared."""
+    mirrors: list[Mirror] = []
+    for mirror in (mirror for plan in plans for mirror in plan.mirrors):
+        if other := next((item for item in mirrors if _can_share_rows(item, mirror)), None):
+            columns = tuple(dict.fromkeys([*other.table.columns, *mirror.table.columns]))
+            mirrors[mirrors.index(other)] = replace(other, table=replace(other.table, columns=columns))
+        elif _can_share_rows(mirror, mirror):
+            mirrors.append(replace(mirror, name=make_unique_name(mirror.name, [m.name for m in mirrors])))
+    group: list[Plan] = []
+    for plan in plans:
+        group.append(_rename_relations(plan, mirrors, group, is_running=False))
+    return group
+
+
+def add_to_group(plan: Plan, group: Sequence[Plan]) -> Plan:
+    """Return `plan` as a further member of the running `group`, whose relations stay as they are."""
+    return _rename_relations(
+        plan, [item for other in group for item in other.mirrors], group, is_running=True
+    )
+
+
+def _can_share_rows(first: Mirror, second: Mirror) -> bool:
+    """A partial mirror has one view's rows, and a keyless table's rows are identified by their columns."""
+
+    def strip_columns(mirror: Mirror) -> Mirror:
+        return replace(mirror, name="", table=replace(mirror.table, columns=()))
+
+    is_full = bool(first.table.primary_key) and not (first.predicate or first.semijoin)
+    types = {column.name: column for column in first.table.columns}
+    has_same_types = all(types.get(column.name, column) == column for column in second.table.columns)
+    return is_full and has_same_types and strip_columns(first) == strip_columns(second)
+
+
+def _rename_relations(plan: Plan, mirrors: Sequence[Mirror], group: Sequence[Plan], is_running: bool) -> Plan:
+    shared_stages = {replace(stage, name=""): stage.name for other in group for stage in other.stages[:-1]}
+    used_names = {item.name for item in mirrors}
+    used_names.update(item.name for other in group for item in (*other.mirrors, *other.stages))
+    names: dict[str, str] = {}
+
+    def reserve_name(name: str) -> str:
+        used_names.add(unique_name := make_unique_name(name, used_names))
+        return unique_name
+
+    def rename_inputs(stage: Stage | Operation) -> Stage | Operation:
+        return replace(stage, name="", inputs=tuple(names[name] for name in stage.inputs))
+
+    def find_mirror(mirror: Mirror) -> Mirror | None:
+        columns = set(mirror.table.columns)
+        return next(
+            (m for m in mirrors if _can_share_rows(m, mirror) and columns <= {*m.table.columns}), None
+        )
+
+    own_mirrors = [find_mirror(item) or replace(item, name=reserve_name(item.name)) for item in plan.mirrors]
+    private_names: set[str] = {plan.view.name}
+    while True:
+        names = {old.name: new.name for old, new in zip(plan.mirrors, own_mirrors, strict=True)}
+        new_stages = []
+        for stage in plan.stages:
+            shared_name = None if stage.name in private_names else shared_stages.get(rename_inputs(stage))
+            names[stage.name] = shared_name or ""
+            new_stages += [] if shared_name else [stage]
+        if not is_running or private_names >= (inputs := set(_list_operation_inputs(new_stages))):
+            break
+        private_names |= inputs
+    names |= {stage.name: reserve_name(stage.name) for stage in new_stages}
+    return replace(
+        plan,
+        mirrors=tuple(
+            replace(
+                item,
+                semijoin=item.semijoin and replace(item.semijoin, relation=names[item.semijoin.relation]),
+            )
+            for item in own_mirrors
+        ),
+        stages=tuple(replace(rename_inputs(stage), name=names[stage.name]) for stage in plan.stages),
+    )
+
+
+def _list_operation_inputs(stages: Iterable[Stage | Operation]) -> list[str]:
+    """Only a `Stage` can be filled from a relation that has rows, so a new operation needs new inputs."""
+    return [name for stage in stages if not isinstance(stage, Stage) for name in stage.inputs]
