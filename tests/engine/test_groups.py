@@ -17,24 +17,28 @@ from tests.planner.catalog import plan_sql
 
 
 class RandomGroup:
-    def __init__(self, random):
-        self.random = random
+    def __init__(self, random, kinds, hot_key_row_counts):
+        self.random, self._kinds = random, kinds
         self.tables = {name: RandomTable(name, random, 2) for name in ("t0", "t1", "t2")}
         self.references, self._used_sql = {}, []
         plans = dict(self.generate_view() for _ in range(random.randint(1, 3)))
         self.cluster = GroupCluster(
-            plans, random.randint(1, 3), random.choice([1, 2, 10**9]), random.randint(1, 9)
+            plans, random.randint(1, 3), random.choice(hot_key_row_counts), random.randint(1, 9)
         )
 
     def generate_view(self):
         """Some views repeat or wrap an earlier one, so that they share its stages."""
-        random, kind = self.random, self.random.choice(["join", "listed", "nested", "copy", "copy", "layer"])
+        random, kind = self.random, self.random.choice(self._kinds)
         if kind in ("copy", "layer") and self._used_sql:
             view_sql = dict(random.choice(self._used_sql))
             if kind == "layer":
                 view_sql[f"layer{len(view_sql)}"] = (
                     f"SELECT * FROM {list(view_sql)[-1]} UNION ALL FROM {list(view_sql)[-1]}"
                 )
+        elif kind == "pair":  # Each table has one exchange by `k`, which all of these views share.
+            (left, right), join = random.sample(list(self.tables), 2), random.choice(["", "LEFT"])
+            sql = f"SELECT a.id, b.id AS other FROM db.{left} a {join} JOIN db.{right} b ON a.k = b.k"
+            view_sql = {"result": sql}
         elif kind == "listed":
             view_sql = {"result": random.choice(list(VIEWS.values()))}
         elif kind == "nested":
@@ -87,10 +91,15 @@ class RandomGroup:
             reference.store_table(table.schema, table.read_rows())
 
 
+@pytest.mark.parametrize(
+    ("kinds", "hot_key_row_counts"),
+    [(["join", "listed", "nested", "copy", "copy", "layer"], [1, 2, 10**9]), (["pair"], [1, 2])],
+    ids=["any", "hot_keys"],
+)
 @pytest.mark.parametrize("seed", range(10 * SEED_COUNT))
-def test_views_are_exact_while_others_join_and_leave(seed):
+def test_views_are_exact_while_others_join_and_leave(seed, kinds, hot_key_row_counts):
     random = Random(seed)
-    group = RandomGroup(random)
+    group = RandomGroup(random, kinds, hot_key_row_counts)
     cluster = group.cluster
     for step in range(100):
         group.change_tables([15, 30] if step < 2 else [0, 2, 6, 15])
