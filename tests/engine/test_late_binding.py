@@ -83,7 +83,9 @@ def build_rows(name, rows):
 def checks(monkeypatch):
     """Has an item for each step in which a range has joined its changes to the dimensions."""
     calls, check = [], BindingCheckOperator._check_changed_tuples
-    monkeypatch.setattr(BindingCheckOperator, "_check_changed_tuples", lambda self: calls.append(check(self)))
+    monkeypatch.setattr(
+        BindingCheckOperator, "_check_changed_tuples", lambda *arguments: calls.append(check(*arguments))
+    )
     return calls
 
 
