@@ -6,7 +6,7 @@ DEMO_STAMP := .venv/.demo-installed
 # A test starts several server and pipeline processes, so each pytest worker gets about 3 cores.
 TEST_WORKERS ?= $(shell $(PYTHON) -c "print(max(2, $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) // 3))")
 # Without the long comparisons with DuckDB, these take about 100 CPU-seconds.
-UNIT_TESTS := tests/columnar tests/planner tests/engine tests/store/test_tables.py \
+UNIT_TESTS := tests/columnar tests/planner tests/engine tests/serving/store/test_tables.py \
 	-k 'not (random or threads or from_scratch or _exact or test_results or test_error_cells)'
 
 .PHONY: install test test-unit demo lint

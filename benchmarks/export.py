@@ -1,4 +1,4 @@
-"""Prints the figures in docs/delta-export.md.
+"""Prints the figures in docs/guides/delta-export.md.
 
 python -m benchmarks.export cost|pipeline ROW_COUNT
 """
@@ -26,7 +26,7 @@ from crossfeed.testbed.runner.lag import collect_observations, find_seen_times, 
 from crossfeed.testbed.runner.recorder import HistoryRecorder
 from crossfeed.testbed.runner.scenario import Scenario
 from tests.export.views import CommittedView, create_storage
-from tests.rebuild.support import ObservedPipeline
+from tests.system.rebuild.support import ObservedPipeline
 
 BATCH_ROW_COUNT = 500_000
 TYPES = {

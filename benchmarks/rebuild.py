@@ -1,4 +1,4 @@
-"""Prints the figures in docs/repair.md and docs/changing-views.md, and those of a large transaction.
+"""Prints the figures of repairs, of new views and of a large transaction.
 
 python -m benchmarks.rebuild repair|delta-repair|new-view|large-transaction ROW_COUNT
 """
@@ -32,7 +32,7 @@ from crossfeed.testbed.runner.scenario import Scenario
 from crossfeed.testbed.servers import MinioServer
 from crossfeed.testbed.stores import STORE_WRITERS
 from crossfeed.testbed.stores.base import Statement
-from tests.rebuild.support import ObservedPipeline, drop_slot
+from tests.system.rebuild.support import ObservedPipeline, drop_slot
 from tests.waiting import wait_until
 
 CHANGED_SHARE = 0.001

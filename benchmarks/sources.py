@@ -1,4 +1,4 @@
-"""Prints the connectors' figures in docs/sources/.
+"""Prints the connectors' figures in docs/reference/sources/.
 
 python -m benchmarks.sources mongodb|valkey|delta ROW_COUNT
 """

@@ -11,7 +11,7 @@ from tests.cli.support import (
     run_command,
     write_config,
 )
-from tests.rebuild.support import ObservedPipeline
+from tests.system.rebuild.support import ObservedPipeline
 
 ORDERS_VIEW = {"totals": "SELECT id, amount FROM erp.orders"}
 

@@ -16,7 +16,7 @@ from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import ValkeyServer
 from crossfeed.testbed.servers.ports import PortReservation
 from tests.pausing import pause_processes
-from tests.rebuild.support import ObservedPipeline
+from tests.system.rebuild.support import ObservedPipeline
 
 CONFIG = """
 [storage]

@@ -10,8 +10,8 @@ from crossfeed.config.sources import PostgresConfig
 from crossfeed.sources.registry import create_source
 from crossfeed.testbed.servers import PostgresServer
 from tests.cli.support import execute_sql, list_replication_objects, run_command, write_config
-from tests.rebuild.support import ObservedPipeline
 from tests.sources.postgres.database import Database, create_standby
+from tests.system.rebuild.support import ObservedPipeline
 
 
 def test_first_shard_is_released_by_a_reload_and_cannot_be_removed_while_stopped(tmp_path, create_database):

@@ -8,7 +8,7 @@ import pytest
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import PostgresServer, ValkeyServer
 from tests.cli.support import execute_sql, list_replication_objects, run_command, write_config
-from tests.rebuild.support import ObservedPipeline
+from tests.system.rebuild.support import ObservedPipeline
 
 WARNING = "may still hold this pipeline's replication slot"
 

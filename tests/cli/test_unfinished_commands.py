@@ -15,7 +15,7 @@ from tests.cli.support import (
     run_command,
     write_config,
 )
-from tests.rebuild.support import ObservedPipeline
+from tests.system.rebuild.support import ObservedPipeline
 
 
 def test_waiting_request_does_not_renumber_the_shards(tmp_path, create_database):

@@ -61,13 +61,13 @@ def test_query_returns_rows(pipeline, block):
             assert cursor.description is None or cursor.fetchall(), statement.query
 
 
-@pytest.mark.parametrize("block", list_blocks("sql", [ROOT / "docs/sources/postgres.md"]))
+@pytest.mark.parametrize("block", list_blocks("sql", [ROOT / "docs/reference/sources/postgres.md"]))
 def test_postgres_accepts_the_statements(environment, block):
     with psycopg.connect(environment.dataset.urls["erp"][0]) as connection:
         assert connection.execute(block).statusmessage
 
 
-@pytest.mark.parametrize("block", list_blocks("python", [ROOT / "docs/delta-export.md"]))
+@pytest.mark.parametrize("block", list_blocks("python", [ROOT / "docs/guides/delta-export.md"]))
 def test_python_example_reads_the_export(environment, pipeline, block):
     wait_until((environment.directory / "lake/freight/_delta_log/_last_checkpoint").exists)
     result = subprocess.run(

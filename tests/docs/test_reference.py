@@ -50,10 +50,12 @@ def test_every_config_key_is_documented():
 
 
 def test_every_command_is_documented():
-    text = (ROOT / "docs/commands.md").read_text()
+    text = (ROOT / "docs/reference/commands.md").read_text()
     names = (name for name, command in COMMANDS.items() if not command.hidden)
     fail_if_any(
-        f"docs/commands.md lacks `crossfeed {name}`" for name in names if f"`crossfeed {name}" not in text
+        f"docs/reference/commands.md lacks `crossfeed {name}`"
+        for name in names
+        if f"`crossfeed {name}" not in text
     )
 
 

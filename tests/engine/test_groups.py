@@ -9,10 +9,10 @@ from crossfeed.model.changes import Changes
 from crossfeed.planner.groups import create_group
 from crossfeed.planner.planner import plan_view
 from tests.engine.group_cluster import GroupCluster
+from tests.engine.operators.test_operators import SEED_COUNT, VIEWS, generate_views
 from tests.engine.random_sql import FALLIBLE_CAST, ViewGenerator
 from tests.engine.random_tables import RandomTable
 from tests.engine.reference import ReferenceDatabase
-from tests.engine.test_operators import SEED_COUNT, VIEWS, generate_views
 from tests.planner.catalog import plan_sql
 
 

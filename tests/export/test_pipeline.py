@@ -13,7 +13,7 @@ from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.record import parse_position
 from tests.export.readers import READERS, count_text_rows, open_table
-from tests.rebuild.support import ObservedPipeline
+from tests.system.rebuild.support import ObservedPipeline
 
 TIERS_SQL = "SELECT o.status, t.tier{} FROM crm.tiers t JOIN erp.orders o USING (customer_id)"
 EXPORT_SECTIONS = """

@@ -11,7 +11,7 @@ from crossfeed.config.loader import load_config
 from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.servers.process import GuardedProcess
 from tests.export.readers import count_text_rows, read_history, read_with_deltalake
-from tests.rebuild.support import Shop, drop_slot
+from tests.system.rebuild.support import Shop, drop_slot
 
 # Without a pin, the view's dead objects would be collected within one interval.
 EXPORT_SECTION = '[views.totals.export]\nurl = "totals"\ninterval_seconds = 12\n'

@@ -15,7 +15,7 @@ def find_metric_names(text):
 def test_alerts_and_manual_name_the_exported_metrics():
     exported = find_metric_names(format_metrics(PipelineStatus("id", 0, True, ())).decode())
     assert find_metric_names((ROOT / "deploy/prometheus-alerts.yml").read_text()) <= exported
-    assert find_metric_names((ROOT / "docs/monitoring.md").read_text()) == exported
+    assert find_metric_names((ROOT / "docs/operations/monitoring.md").read_text()) == exported
 
 
 def test_kubernetes_config_is_valid_and_each_shard_has_a_capture(monkeypatch):

@@ -15,7 +15,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.servers import PostgresServer
 from tests.cli.support import execute_sql, fetch_view_rows, run_command, write_config
-from tests.rebuild.support import ObservedPipeline
+from tests.system.rebuild.support import ObservedPipeline
 from tests.waiting import wait_until
 
 DEFAULT_PORT = 9433

@@ -1,5 +1,8 @@
 import pytest
 
+from crossfeed.model.private_database import open_private_database
+from crossfeed.serving.scan.plan import ScanContext
+from crossfeed.serving.store.buffers import BufferPool
 from tests.serving.gateway import DUCKDB_OPTIONS, FREIGHT_SQL, Gateway, load_view
 
 
@@ -37,3 +40,13 @@ def connection(shared_gateway):
 def duckdb_connection(shared_gateway):
     with shared_gateway.connect(options=DUCKDB_OPTIONS) as connection:
         yield connection
+
+
+@pytest.fixture(scope="module")
+def context():
+    return ScanContext(open_private_database().cursor, 3, 0, 2**30)
+
+
+@pytest.fixture
+def pool(tmp_path):
+    return BufferPool(tmp_path / "buffers", 2**30)

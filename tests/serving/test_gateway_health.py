@@ -14,7 +14,7 @@ from crossfeed.serving.sql.postgres.server import PostgresServer
 from crossfeed.storage.records import read_view_snapshot
 from crossfeed.storage.serving_records import DIRECTORY_KEY, QueryNodeEntry, QueryShard, ServingDirectory
 from tests.serving.gateway import store_record
-from tests.serving.test_mixed_gateways import CountingStore
+from tests.serving.sharding.test_mixed_gateways import CountingStore
 from tests.waiting import wait_until
 
 

@@ -10,7 +10,7 @@ from deltalake import DeltaTable, write_deltalake
 
 from crossfeed.config.loader import load_config
 from crossfeed.storage.records import FORMAT_VERSION
-from tests.rebuild.support import ObservedPipeline
+from tests.system.rebuild.support import ObservedPipeline
 
 ARCHIVE_DIRECTORY = Path(__file__).parent
 VIEW_SQL = "SELECT o.*, r.rate FROM lake.orders o LEFT JOIN lake.rates r USING (carrier_id)"

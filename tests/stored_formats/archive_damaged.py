@@ -6,8 +6,8 @@ from pathlib import Path
 
 from crossfeed.testbed.clickhouse import ClickHouseServer
 from crossfeed.testbed.servers import PostgresServer
-from tests.rebuild.support import ObservedPipeline, Shop
 from tests.sources.clickhouse.database import Database
+from tests.system.rebuild.support import ObservedPipeline, Shop
 
 SCHEMA = """
 CREATE TABLE orders (id int PRIMARY KEY, short_code char(3), long_code char(5));

@@ -9,10 +9,10 @@ import valkey
 from deltalake import DeltaTable
 
 from crossfeed.testbed.servers import MongoServer, PostgresServer, ValkeyServer
-from tests.rebuild.support import Shop
 from tests.stored_formats.archive import ARCHIVE_DIRECTORY, append_rows, read_tables, wait_until_exact
 from tests.stored_formats.archive_damaged import save_archive
 from tests.stored_formats.archive_states import PRICED_SQL, read_records, write_config
+from tests.system.rebuild.support import Shop
 
 LAYERED_VIEWS = {
     "priced": "SELECT o.*, r.rate FROM lake.orders o LEFT JOIN cards.rates r USING (carrier_id)",

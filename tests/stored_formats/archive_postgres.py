@@ -8,7 +8,7 @@ import tempfile
 from pathlib import Path
 
 from crossfeed.testbed.servers import PostgresServer
-from tests.rebuild.support import Shop
+from tests.system.rebuild.support import Shop
 
 ARCHIVE_PATH = Path(__file__).parent / "format-1-postgres.tar.xz"
 SCHEMA = """

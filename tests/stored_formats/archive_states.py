@@ -10,8 +10,8 @@ from deltalake import DeltaTable
 from crossfeed.config.loader import load_config
 from crossfeed.storage.manifest import read_manifest
 from crossfeed.storage.pipeline_storage import open_storage
-from tests.rebuild.support import ObservedPipeline
 from tests.stored_formats.archive import ARCHIVE_DIRECTORY, append_rows, read_tables, wait_until_exact
+from tests.system.rebuild.support import ObservedPipeline
 
 PRICED_SQL = """SELECT o.order_id, o.note, o.amount * r.rate AS cost, r.rate
     FROM lake.orders o LEFT JOIN cards.rates r USING (carrier_id)"""

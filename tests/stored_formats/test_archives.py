@@ -4,10 +4,10 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable
 
-from tests.rebuild.support import ObservedPipeline
 from tests.stored_formats.archive import append_rows, extract_archive, read_tables, wait_until_exact
 from tests.stored_formats.archive_format_2 import STATES as FORMAT_2_STATES
 from tests.stored_formats.archive_states import STATES as FORMAT_1_STATES
+from tests.system.rebuild.support import ObservedPipeline
 
 ARCHIVE_NAMES = [
     "format-1",

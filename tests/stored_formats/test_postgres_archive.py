@@ -3,9 +3,9 @@
 import re
 
 from crossfeed.testbed.servers import PostgresServer
-from tests.rebuild.support import Shop
 from tests.stored_formats.archive import extract_archive
 from tests.stored_formats.archive_postgres import VIEWS
+from tests.system.rebuild.support import Shop
 
 BITMAP_PATTERN = re.compile(r"get_bit\(decode\('(\w+)'")
 

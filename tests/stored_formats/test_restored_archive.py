@@ -7,8 +7,8 @@ import pytest
 from crossfeed.config.loader import load_config
 from crossfeed.storage.history import NUMBERS_PER_ERA
 from crossfeed.storage.pipeline_storage import open_storage
-from tests.rebuild.support import ObservedPipeline
 from tests.stored_formats.archive import append_rows, extract_archive, read_tables, wait_until_exact
+from tests.system.rebuild.support import ObservedPipeline
 
 
 @pytest.mark.parametrize("name", ["format-1", "format-2"])

@@ -29,7 +29,7 @@ from crossfeed.testbed.runner.history import (
     WalSample,
 )
 from crossfeed.testbed.runner.scenario import Scenario
-from tests.faults.test_checker import build_commits, build_read, count_violations
+from tests.system.faults.test_checker import build_commits, build_read, count_violations
 
 SCENARIO = Scenario(size=FreightSize(), load=LoadRates())
 

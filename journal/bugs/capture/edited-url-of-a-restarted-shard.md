@@ -25,4 +25,4 @@ that interval, or for as long as the other capture or its server is down, when t
 
 The direct comparison of two URLs had the same fault: a restart between its two queries. So the edited URL is queried again afterwards.
 
-**Tests.** `tests/cli/test_mistyped_urls.py` and `tests/cluster/test_moved_shards.py`. Three cases of the latter asserted that such a log starts at once, and now assert the wait.
+**Tests.** `tests/cli/test_mistyped_urls.py` and `tests/cluster/capture/test_moved_shards.py`. Three cases of the latter asserted that such a log starts at once, and now assert the wait.

@@ -9,4 +9,4 @@
 **Fix:** The process remembers its last configuration for each URL of the shard, also as a standby. A holder begins with the newest one whose URL is that of the stored log,
 apart from the credentials. The newest of all would be wrong after an edit of the host.
 
-**Test:** tests/cluster/test_removed_source.py
+**Test:** tests/cluster/capture/test_removed_source.py

@@ -32,4 +32,4 @@ With `crossfeed run` under updates, and a new view's scan held by a lock, `verif
 and an earlier start would stop recording moves that the running scan still needs. While there is such a row, the repair waits as before:
 `test_repair_with_a_moved_row_does_not_wait_for_a_running_scan` is expected to fail. A shard also runs its scans one after another, so a rebuild that needs a scan of its own waits for earlier ones.
 
-**Tests:** `tests/sources/postgres/test_concurrent_backfills.py`. It replaces an expected failure that asserted on `list_tables_being_scanned`, which must go on naming the table.
+**Tests:** `tests/sources/postgres/reads/test_concurrent_backfills.py`. It replaces an expected failure that asserted on `list_tables_being_scanned`, which must go on naming the table.

@@ -11,4 +11,4 @@ digest, so it deleted that file. When the old server returned, its slot retained
 
 **Cost.** Two more writes of the record for each edit, if the log is idle. A node that was never configured with the URL cannot release it, and the first node still does when it is next active.
 
-**Test.** `tests/cluster/test_replaced_url_takeover.py`
+**Test.** `tests/cluster/capture/test_replaced_url_takeover.py`

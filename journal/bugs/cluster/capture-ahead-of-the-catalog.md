@@ -14,4 +14,4 @@ Stopping builds before each write would have missed that case, and changes that 
 
 **Cost:** While such a write is unconfirmed, all views wait.
 
-**Test:** tests/cluster/test_catalog_revisions.py
+**Test:** tests/cluster/coordinator/test_catalog_revisions.py

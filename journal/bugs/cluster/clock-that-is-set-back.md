@@ -1,7 +1,7 @@
 # A clock that is set back hid a backlog
 
 Every `complete_at` was a Unix time of the coordinator. After that clock was set back, the times stored in cursors and
-segments were later than "now", so the lag of a backlog was 0. In `tests/cluster/test_clock_steps.py`, a view whose workers
+segments were later than "now", so the lag of a backlog was 0. In `tests/cluster/runtime/test_clock_steps.py`, a view whose workers
 were paused showed a lag of 0.0 s, 1.8 s after an insert.
 
 | Option | Result |

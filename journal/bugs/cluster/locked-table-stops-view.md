@@ -15,5 +15,5 @@ Cost: that table is read, also with `access = "lookup"`.
 
 While the log itself is later than the history, the view still waits. A repair becomes exact only once the log has reached its reads, so it could not end sooner.
 
-Tests: `test_other_source_advances_while_a_looked_up_table_is_locked`, `tests/rebuild/test_outrun_history.py`.
+Tests: `test_other_source_advances_while_a_looked_up_table_is_locked`, `tests/system/rebuild/test_outrun_history.py`.
 The wait for a late log is the case of `test_mirror_whose_lookups_lack_their_history_is_widened` that is expected to fail.

@@ -12,4 +12,4 @@ deleted the capture record of a released shard, so the generation returned to 1 
 - A view that `drop --view` reloads gets no donors (`Catalog.reloaded_views`), as the manual says.
 
 Cost: a new view first catches up with its logs, and a reloaded view reads its tables although another view mirrors them.
-Tests: `tests/rebuild/test_position_bounds.py`.
+Tests: `tests/system/rebuild/test_position_bounds.py`.

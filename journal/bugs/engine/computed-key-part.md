@@ -14,7 +14,7 @@ Rejected: a `TRY` around the key, which would drop a row silently.
 Cost: an overflow or an error cell in such a key blocks the view even if the other keys have no match, as in any join key. A table
 whose side is computed is no longer looked up. Stored plans are unchanged.
 
-Test: `test_computed_equality_is_part_of_the_key` in `tests/engine/test_join_memory.py`.
+Test: `test_computed_equality_is_part_of_the_key` in `tests/engine/joins/test_join_memory.py`.
 
 ## Regression: ordinary failures blocked views
 
@@ -26,14 +26,14 @@ casts to wide types. A float is left out, since the tester then showed that `NaN
 All else is tested on the matched pairs, as in the last release. Undoing the whole fix was rejected: rates by
 currency and day stall on plain data, while what remains takes an overflow or an error cell in the computed key.
 
-Test: `tests/engine/test_unmatched_row_errors.py`.
+Test: `tests/engine/joins/test_unmatched_row_errors.py`.
 
 ## Regression: a table was no longer looked up
 
 The same tester showed that `e.order_id = o.number AND e.time::DATE = o.day` now mirrored all events, also after a mere upgrade. A
 semijoin now omits the computed columns of a key (`planner/reductions.py`), so it has the rows that it had in the last release.
 
-Test: `test_table_is_looked_up_by_the_plain_part_of_its_key` in `tests/engine/test_partial_mirrors.py`.
+Test: `test_table_is_looked_up_by_the_plain_part_of_its_key` in `tests/engine/mirrors/test_partial_mirrors.py`.
 
 ## Regression: an overflow or an error cell still blocked
 
@@ -58,7 +58,7 @@ last release. The first error builds a second index. Stored plans are unchanged.
 anew. Each of those has a left join's condition that an error makes unknown, before an inner join on that side's column. By reasoning, the stage
 that stores the pruning column ends between the two, so the inner join has an unknown key, as after any stage.
 
-Test: `tests/engine/test_pruning_keys.py`.
+Test: `tests/engine/joins/test_pruning_keys.py`.
 
 ## Regression: many failures in a pruning column were slow
 

@@ -22,7 +22,7 @@ columns, and fails again after the join. A column that another part of the subqu
 
 Cost: the condition is evaluated several times for each outer row. Stored plans are unchanged.
 
-Tests: `test_correlated_subquery_stores_no_product` in `tests/engine/test_join_memory.py` has these cases. The regressions
+Tests: `test_correlated_subquery_stores_no_product` in `tests/engine/joins/test_join_memory.py` has these cases. The regressions
 are in `test_unmatched_row_errors.py` and `test_partial_mirrors.py` beside it.
 
 ## The latest rate
@@ -58,4 +58,4 @@ for every order of a lane tests all its pairs. A table that is larger than the o
 
 Open, with expected failures: a sum or a count, a subquery with a join of its own, and the join that keeps its sides.
 
-Tests: `tests/engine/test_match_limits.py`.
+Tests: `tests/engine/joins/test_match_limits.py`.

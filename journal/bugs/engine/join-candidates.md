@@ -22,6 +22,6 @@ A calendar joined on a cast waited for the validity periods that were written be
 first if it is joined on its primary key. That is safe, because an error in a left key travels with its row until a later step
 drops it. An error in a right key blocks at once, so such a join keeps its written place.
 
-Tests: `tests/engine/test_join_memory.py`. `tests/engine/test_join_enumeration.py` has all chains of three joins with
+Tests: `tests/engine/joins/test_join_memory.py`. `tests/engine/joins/test_join_enumeration.py` has all chains of three joins with
 and without conditions. Random chains alone missed the repeated row on the second release's code, and two of the
 enumerated ones show it.

@@ -6,4 +6,4 @@ discount appeared twice. Later the layers could not be loaded.
 Cause: `find_added` recognized a lost match by input 0 and the right input only, so a sibling tuple that was
 already padded was padded again. Fix: compare all key inputs. Cost: one sort of those tuples, not measured.
 
-Test: `tests/engine/test_left_join_chains.py`.
+Test: `tests/engine/joins/test_left_join_chains.py`.

@@ -13,7 +13,7 @@ Rejected: always refilling a prefix, so that a short one is complete. It needs n
 Cost: up to 14 more stored tuples for an outer row. A row with more results than that still tests all its key matches when it loses its prefix.
 `test_stored_row_count_is_linear` has 500 rows instead of 100, with the same bound for each row, as many of the 100 had too few results to be truncated.
 
-Test: `test_outer_row_with_few_results_is_not_joined_again` in `tests/engine/test_match_limits.py`. Its case with 19 results is expected to fail.
+Test: `test_outer_row_with_few_results_is_not_joined_again` in `tests/engine/joins/test_match_limits.py`. Its case with 19 results is expected to fail.
 
 ## Two suspicions of an independent tester
 

@@ -17,7 +17,7 @@ show which allocation ended that worker.
 100,000 orders that each join 200 rates fit in one step. Its 20M rows took one worker to 2,559 MB. A worker now counts a join's matches in batches, and refuses
 a backfill step in which they exceed its input by 2M. The coordinator reads each table's chunks again in 16 steps, and then in 256, which have no limit, since one
 row may exceed it. All are one commit, so no stored format changes. The worker's peak fell to 493 MB. The first answer came after 12 s, and after 18 s before
-(one run each, on overloaded cores). Tests: `tests/cluster/test_step_splitting.py`.
+(one run each, on overloaded cores). Tests: `tests/cluster/coordinator/test_step_splitting.py`.
 
 Cost: in a backfill, a join that is not on a unique key probes twice. Sizing steps by earlier results was rejected, because the first step is the one that fails.
 So was keeping the split for later commits, where one hot key would slow a whole backfill.

@@ -12,4 +12,4 @@ Rejected: leaving the list out of the tie breaker. A view that outputs it would 
 
 Cost: 32 bytes for each element and such column, in rankings that can tie. Stored plans with such a left join are unchanged.
 
-Tests: `test_element_does_not_store_its_list` in `tests/engine/test_join_memory.py`, and the cases in `tests/engine/test_ties.py`.
+Tests: `test_element_does_not_store_its_list` in `tests/engine/joins/test_join_memory.py`, and the cases in `tests/engine/operators/test_ties.py`.

@@ -9,4 +9,4 @@ number of shards or in whether a PostgreSQL table has a section, and the shard c
 plan itself. A mirror with fewer shards can be a donor, and repair compares the old shards and fetches the new ones.
 
 The view is still `stale` while a shard is added. Letting the old build go on was rejected: it would be `fresh` without rows that have moved to the new shard.
-Tests: `tests/cluster/test_reconfiguration.py`.
+Tests: `tests/catalog/test_reconfiguration.py`.

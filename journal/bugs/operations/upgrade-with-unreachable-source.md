@@ -9,4 +9,4 @@ needs no table, and fails all the others if that fails. Taking one table's error
 
 **Limits:** Each pass still waits for up to two timeouts for each source, and for one for each table of Delta Lake.
 
-**Tests:** `tests/cluster/test_unreachable_sources.py`
+**Tests:** `tests/cluster/coordinator/test_unreachable_sources.py`

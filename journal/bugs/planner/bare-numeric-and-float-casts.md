@@ -22,4 +22,4 @@ What was not obvious:
 Cost: none for integers and decimals. A cast of text or a float has the cost of a plain `numeric`, which was not measured again here, and is exported
 as a string. Planner version 2 rebuilds the stored plans that have such a cast.
 
-Tests: `tests/sources/postgres/test_bare_casts.py` (all 17 failed before), `tests/rebuild/test_cast_digits.py`.
+Tests: `tests/sources/postgres/values/test_bare_casts.py` (all 17 failed before), `tests/system/rebuild/test_cast_digits.py`.

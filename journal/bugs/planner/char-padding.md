@@ -14,4 +14,4 @@ names the kinds that are rebuilt from their mirrors. Comparing with a new plan w
 row estimates, so unaffected views would be rebuilt too. `is_outdated` was rejected, since it freezes a view whose
 source is unreachable at the first start.
 
-Tests: `test_each_char_value_keeps_its_own_padding`, `tests/rebuild/test_outdated_plans.py`.
+Tests: `test_each_char_value_keeps_its_own_padding`, `tests/system/rebuild/test_outdated_plans.py`.

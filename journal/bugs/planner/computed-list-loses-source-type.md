@@ -16,7 +16,7 @@ element (now 0.1 s), and an enum list stayed one beside a literal list with an u
 
 Cost: `list_sort` of a type with no known order, such as `inet`, is now refused, as `<` is.
 
-Test: `tests/sources/postgres/test_source_type_lists.py`.
+Test: `tests/sources/postgres/values/test_source_type_lists.py`.
 
 ## Structs, maps and nested lists
 
@@ -29,4 +29,4 @@ gives the type `unknown`, which can be output, and compared only where text give
 
 Cost: a comparison of whole structs that hold a `citext`, or an order of those that hold an enum, is now refused.
 
-Test: `tests/sources/postgres/test_source_type_nesting.py`.
+Test: `tests/sources/postgres/values/test_source_type_nesting.py`.

@@ -10,7 +10,7 @@ earlier join on a cycle has more keys. Plans without such a cycle are unchanged,
 
 Rejected: using the written order for every such cycle, which would spoil plans of comma joins that are good today.
 
-Test: `test_join_on_part_of_a_key_waits_for_the_table_with_the_rest` in `tests/engine/test_join_memory.py`.
+Test: `test_join_on_part_of_a_key_waits_for_the_table_with_the_rest` in `tests/engine/joins/test_join_memory.py`.
 
 ## Regression: a selective join waited for a product
 

@@ -7,4 +7,4 @@ compared the type with that of the original SQL.
 
 Fix (`planner/source_types/rewriter.py`): a lambda whose result has a source type records that, as every other operator does. It costs nothing.
 
-Test: `test_lambda_may_return_a_plain_numeric_column` in `tests/sources/postgres/test_source_type_lists.py`.
+Test: `test_lambda_may_return_a_plain_numeric_column` in `tests/sources/postgres/values/test_source_type_lists.py`.

@@ -25,5 +25,5 @@ A text *column* beside a `DECIMAL` is still cast to that type. PostgreSQL refuse
 `'AB' = ANY (codes)` false. DuckDB's dialect is exempt from PostgreSQL's answers. The structure of `from_json` names DuckDB's types in a function that PostgreSQL
 lacks, and refusing its bare `DECIMAL` would stop views that are exact, so the manual states its scale.
 
-**Tests:** `test_string_literal_is_not_rounded_to_the_scale_of_a_decimal`, `tests/rebuild/test_cast_digits.py`, `tests/sources/postgres/test_padding.py`,
+**Tests:** `test_string_literal_is_not_rounded_to_the_scale_of_a_decimal`, `tests/system/rebuild/test_cast_digits.py`, `tests/sources/postgres/values/test_padding.py`,
 `test_char_values_of_several_lengths_have_no_padding`

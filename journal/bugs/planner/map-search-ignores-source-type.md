@@ -15,4 +15,4 @@ Cost: the map is computed up to three times. The last release's plans with a sou
 
 Unchanged: `map_concat`, `list_mode` and `list_histogram` have no rule, and tell values apart by their bytes.
 
-Test: `test_map_is_searched_in_the_source_type` in `tests/sources/postgres/test_source_type_nesting.py`.
+Test: `test_map_is_searched_in_the_source_type` in `tests/sources/postgres/values/test_source_type_nesting.py`.

@@ -27,4 +27,4 @@ Cost with an asynchronous standby on the same machine, at 40,000 inserts/s, thre
 so a remote standby adds its round trip. A standby that dies pauses views once, for 30 s. A URL with one host is unchanged.
 
 What remains: a failover to a skipped or unlisted standby. `synchronized_standby_slots` closes that, at the price of stopping views with
-the standby, and `check` warns of standbys outside it. Tests: `tests/sources/postgres/test_standbys.py`.
+the standby, and `check` warns of standbys outside it. Tests: `tests/sources/postgres/failover/test_standbys.py`.

@@ -1,7 +1,7 @@
 # The timeout for a late standby did not bound the delay
 
 Capture waits up to 30 s for a standby in the URL. A review of that wait found four ways to wait for longer, and one to give up too early.
-Each has a test in `tests/sources/postgres/test_standbys.py` that failed first.
+Each has a test in `tests/sources/postgres/failover/test_standbys.py` that failed first.
 
 | Trigger | Cause | Now |
 |---|---|---|

@@ -24,4 +24,4 @@ Views had the same fault in `concat`, `concat_ws`, `format`, `printf`, `array_to
 single length, such as `coalesce(code, 'x')`, was stripped, which no reader could undo. It is now stored with its padding, so exports show that too.
 Planner version 2 rebuilds every view that reads a `char`. Arrays and structs in a view's output are served as `text[]` and `json`, and stay unpadded.
 
-Tests: `tests/serving/dialect/test_char_padding.py`, `test_functions_that_format_any_type_see_the_padding`.
+Tests: `tests/serving/sql/dialect/test_char_padding.py`, `test_functions_that_format_any_type_see_the_padding`.

@@ -15,7 +15,7 @@ simpler, but both releases document output without trailing spaces.
 **Cost and limits:** One `rpad` for each row, except for patterns such as `'A%'`, which spaces cannot affect. A column of a view or a subquery that
 mixes lengths has lost its padding, so any other pattern on it fails with 0A000.
 
-**Test:** tests/serving/dialect/test_char_patterns.py, `test_patterns_see_the_padding_of_a_char_column`
+**Test:** tests/serving/sql/dialect/test_char_patterns.py, `test_patterns_see_the_padding_of_a_char_column`
 
 **Regression,** found by the independent tester of the query fixes: on a column of several lengths, `~ '^x[0-9]'`, `SIMILAR TO '(x|n)%'` and `LIKE ANY` of prefixes got 0A000.
 `ignores_padding` knew only words. It now accepts groups, quantifiers and classes that match no space and no end of text, and arrays of such patterns.

@@ -44,6 +44,6 @@ The developer's search for the same mistake found more wrong times. `'now()'::ti
 a row, `'{n\ow}'::date[]` and `'today10:00'` are refused: whatever may still be a word after the replacement is an error.
 
 Cost: a PL/pgSQL call for each such document or computed cast, not measured. The types `clock_text` and `checked_text` show in `pg_type`.
-That is accepted, since they are in `information_schema`, beside PostgreSQL's own helper types. Tests: tests/serving/test_clock_words.py.
+That is accepted, since they are in `information_schema`, beside PostgreSQL's own helper types. Tests: tests/serving/sql/test_clock_words.py.
 
 **Open:** `'10:00 today'` fails.

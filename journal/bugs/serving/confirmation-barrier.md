@@ -9,4 +9,4 @@ that as the rank of an ended build 0, and removed it. It could also remove a bar
 **Fix.** `_declare_pending_view` leaves the barrier alone, and removes only an ended build's rank. Queries now wait for
 the exposure, as they do without an edit.
 
-**Test.** `test_unpublished_edit_keeps_confirmations_waiting_for_a_loading_view` in `tests/serving/test_follower.py`.
+**Test.** `test_unpublished_edit_keeps_confirmations_waiting_for_a_loading_view` in `tests/serving/store/test_follower.py`.

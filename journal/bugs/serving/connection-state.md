@@ -15,7 +15,7 @@ all of its custom settings. The others are direct.
 **Cost and limits:** A cursor that reads no view and calls `current_setting` still has the backend's timer, which can
 fail a late fetch.
 
-**Test:** tests/serving/test_connection_state.py
+**Test:** tests/serving/wire/test_connection_state.py
 
 **Two spellings of one literal:** PostgreSQL merges `'11:00'` in an output with `'11:00:00'` in `ORDER BY`, so the second has no node, and
 was read in the new zone. The rewritten query's tree under the current settings must now equal the original's under the earlier ones,

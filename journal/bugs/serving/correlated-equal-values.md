@@ -14,4 +14,4 @@ aliases now start with `crossfeed_`.
 
 **Cost and limits:** Two casts for each outer row, in subqueries that read an outer interval or float.
 
-**Test:** tests/serving/dialect/test_correlation_and_order.py
+**Test:** tests/serving/sql/dialect/test_correlation_and_order.py

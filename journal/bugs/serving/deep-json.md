@@ -14,7 +14,7 @@ its shard's nodes were lost under it. Larger stacks were rejected: a query can b
 experiment and is no proof. One retry is promised, so an unknown crash still ends
 two replicas.
 
-**Test:** tests/serving/test_nesting.py, `test_fragment_is_not_repeated_after_two_of_its_nodes_were_lost`
+**Test:** tests/serving/sql/test_nesting.py, `test_fragment_is_not_repeated_after_two_of_its_nodes_were_lost`
 
 **Later finds:** The independent tester of queries ended a gateway with wildcards in a subscript, `doc['a".*.*."a']`, which DuckDB puts into a
 path unescaped. The literals of subscripts and the names of fields are now counted too. A computed subscript is not refused, since the guard

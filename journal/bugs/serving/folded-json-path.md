@@ -14,4 +14,4 @@ is volatile and would prevent folding, so the guard fails by a cast. The tree's 
 **Cost:** Such a query is parsed and formatted once more, and each computed text key is scanned. Not measured. `EXPLAIN` shows the guard. `UNPACK` in
 the arguments of a path function is refused.
 
-**Test:** tests/serving/test_nesting.py. The query with 150,000 wildcards now fails with 54001.
+**Test:** tests/serving/sql/test_nesting.py. The query with 150,000 wildcards now fails with 54001.

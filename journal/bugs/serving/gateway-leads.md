@@ -3,7 +3,7 @@
 From the independent testers of the fixes, and followed up by the gateway's developer.
 
 **Reads got 55000 after a gateway's restart: intended.** The gateway of `crossfeed run` was killed while a client polled. With 300,000 rows, four restarts gave no such error.
-With 4M rows, three restarts gave 8 to 19 each, for up to 1.1 s, with "its rows are being loaded". None came after the first answer. docs/querying.md now says so.
+With 4M rows, three restarts gave 8 to 19 each, for up to 1.1 s, with "its rows are being loaded". None came after the first answer. docs/guides/querying.md now says so.
 
 **Loading a view counts as a running query's growth: reproduced, and open.** With `memory_limit = "512MB"`, a query of constant state failed with 53200 when a load
 of 60M rows with random keys, in the same process, had reached 30M. The watchdog subtracts evictable rows, but not pinned keys or the key index. It takes a node whose keys alone exceed `memory_limit`.

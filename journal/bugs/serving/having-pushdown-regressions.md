@@ -14,4 +14,4 @@ since it does not catch every error.
 
 **Cost:** With any other condition, such as `length(code) = 1`, an aggregate can fail in a removed group, as in the last release.
 
-**Test:** tests/serving/test_having_on_keys.py
+**Test:** tests/serving/sharding/test_having_on_keys.py

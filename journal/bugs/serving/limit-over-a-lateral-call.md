@@ -33,4 +33,4 @@ The last three still sort. A condition above the call can become a join, and Duc
 **Differences that are no faults.** After another join or a `UNION`, PostgreSQL's own order depends on its plan. It may show any of a group's equal `char` values. With one
 expression listed as two keys of `ROLLUP`, the rows are equal, but PostgreSQL treats the two as one in `ORDER BY` and `PARTITION BY`, so that its result is not sorted as requested.
 
-**Test:** `tests/serving/dialect/test_call_order.py`
+**Test:** `tests/serving/sql/dialect/test_call_order.py`

@@ -9,4 +9,4 @@ Two such column names gave no wrong rows, but the tester of the cluster fixes sh
 a `fresh` view "not exist". Each such column is now declared with its number as a suffix. A view with over 1,600 columns, which had
 the same symptom, gets an error that names the limit.
 
-**Test.** `tests/model/test_long_view_names.py`, `tests/serving/test_long_column_names.py`.
+**Test.** `tests/model/test_long_view_names.py`, `tests/serving/sql/test_long_column_names.py`.

@@ -23,4 +23,4 @@ Milliseconds on 2M rows of three elements, with two threads:
 A first exemption covered any `LIMIT` over a view and one `unnest`. `WHERE stop <> id LIMIT 2` then returned the last elements, because a condition on both sides keeps
 the join. The exemption now needs a condition that reads only the view. Cases with `stop IN (SELECT ...)` were dropped from the test: PostgreSQL's own join reorders them.
 
-Test: `tests/serving/dialect/test_call_order.py`.
+Test: `tests/serving/sql/dialect/test_call_order.py`.

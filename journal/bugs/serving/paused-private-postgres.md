@@ -16,4 +16,4 @@ while its connection is being opened, so after a second of that the postmaster a
 
 A server that was paused during its own start blocked that start forever. The wait now has a timeout for each ping, and sends SIGCONT between pings.
 
-**Test:** tests/serving/test_paused_postgres.py
+**Test:** tests/serving/sql/test_paused_postgres.py

@@ -13,4 +13,4 @@ decide.
 
 **Cost and limits:** None measured.
 
-**Test:** tests/serving/test_invalidated_statements.py
+**Test:** tests/serving/sql/test_invalidated_statements.py

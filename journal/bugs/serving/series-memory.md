@@ -12,7 +12,7 @@
 dialect. A limit on the process's address space was rejected: the allocation that fails may belong to any thread,
 including the one that applies versions.
 
-**Test:** tests/serving/dialect/test_limits.py
+**Test:** tests/serving/sql/dialect/test_limits.py
 
 **Regression:** An independent tester found that the lateral table function counted down, since DuckDB runs it as a join.
 Constant bounds now need no lateral call, other uncorrelated ones are sorted, and correlated ones use the checked list.
@@ -39,7 +39,7 @@ since DuckDB cannot format its tree. That also ended the session of such a query
 **Still open:** within one vector, `||` of an 11 MB value with each row, `printf` with a width, and doubling in `list_reduce`. Checking `||` would put a lambda into most queries of text. Returning such a
 value in each row takes 2.6 GB before Arrow refuses it. Only a process for each query would bound everything.
 
-**Test:** tests/serving/test_value_memory.py. `test_concatenation_beyond_the_memory_limit_is_refused` is expected to fail.
+**Test:** tests/serving/sql/test_value_memory.py. `test_concatenation_beyond_the_memory_limit_is_refused` is expected to fail.
 
 ## The bound on growth canceled sorts, and every query beside them
 

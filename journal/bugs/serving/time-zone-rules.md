@@ -20,4 +20,4 @@ kernel. DuckDB's dialect and view SQL keep DuckDB's rules.
 
 The first fix left DuckDB's offset in the text of a row value, such as `ROW(tz)`. Its fields now use the same lookup.
 
-**Test:** tests/serving/dialect/test_time_zones.py
+**Test:** tests/serving/sql/dialect/test_time_zones.py

@@ -11,4 +11,4 @@ the loss as for any role. A corrupt layer that has since been merged away needs 
 
 **Cost:** None beyond the rebuild.
 
-**Test:** `tests/rebuild/test_corrupt_layers_in_background.py`
+**Test:** `tests/system/rebuild/test_corrupt_layers_in_background.py`

@@ -14,4 +14,4 @@ would refuse every second pipeline. The cost is that deleting the storage by han
 
 **Remaining window:** neither directory is writable, which is logged, or neither persists, as in a container.
 
-**Tests:** tests/storage/test_marker.py, tests/cluster/test_lost_metadata.py
+**Tests:** tests/storage/test_marker.py, tests/cluster/runtime/test_lost_metadata.py

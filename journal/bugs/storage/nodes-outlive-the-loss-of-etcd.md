@@ -15,4 +15,4 @@ A gateway reads the id for every confirmation. Fencing on the revision of the pi
 
 **Cost:** With several gateways, one more read of etcd for each transaction. Every node reads the id every 5 s.
 
-**Tests:** tests/cluster/test_lost_metadata.py, and `repeats_revisions` in tests/serving/test_pipeline_guard.py
+**Tests:** tests/cluster/runtime/test_lost_metadata.py, and `repeats_revisions` in tests/serving/test_pipeline_guard.py

@@ -53,4 +53,4 @@ The second and third cannot work. The first is possible, at the cost of queries 
 - A format 1 backup, restored after the upgrade, stopped every start: its migration read deleted manifests. Outdated builds are now discarded first.
 - A user's own file named `NAME.pipeline` was overwritten. The id file now goes to the state directory in that case.
 
-**Tests:** tests/cluster/test_history_record.py, tests/cluster/test_restored_etcd.py, tests/pipeline/test_restored_backup.py, tests/stored_formats/test_restored_archive.py, tests/storage/test_marker.py
+**Tests:** tests/cluster/coordinator/test_history_record.py, tests/cluster/runtime/test_restored_etcd.py, tests/system/pipeline/test_restored_backup.py, tests/stored_formats/test_restored_archive.py, tests/storage/test_marker.py

@@ -40,4 +40,4 @@ With 200,000 rows, the view was fresh 10 s after the nodes started. The cost is 
 **Remaining windows:** with every node stopped, a backup that lacks only the commits after the last copy (0.25 s, or an outage of the object store), and a restore of
 both stores together. The definitions return to the backup's. An export stops until its table is deleted.
 
-**Tests:** tests/cluster/test_restored_etcd.py, tests/storage/test_restored_metadata.py, tests/cli/test_damaged_metadata_log.py
+**Tests:** tests/cluster/runtime/test_restored_etcd.py, tests/storage/test_restored_metadata.py, tests/cli/test_damaged_metadata_log.py

@@ -10,4 +10,4 @@ empty seed, and repair fetches the rows.
 
 Cost: a view whose objects are moved away for more than 15 s is rebuilt from its sources.
 The first version also made an unpublished build its successor's donor, which ended the coordinator: donors must be published. Such a build now starts again.
-Tests: `tests/rebuild/test_lost_objects.py`, `tests/rebuild/test_lost_capture_objects.py`.
+Tests: `tests/system/rebuild/test_lost_objects.py`, `tests/system/rebuild/test_lost_capture_objects.py`.

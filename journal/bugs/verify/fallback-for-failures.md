@@ -18,4 +18,4 @@ Three more cases ended with exit code 1:
 | `time_bucket` with the width 0 on an excluded row | `TRY` does not catch that. The fallback makes such a width NULL, as it does an unknown time zone |
 | Any other failure that `TRY` does not catch, in a column that only the tie breaker reads | A regression from the fix of ANS-25. The last fallback omits the tie breaker, as the last release did. If ties then matter, `verify` exits with 1 |
 
-Tests: `tests/cluster/test_join_check.py`.
+Tests: `tests/verification/test_join_check.py`.

@@ -49,4 +49,4 @@ in memory during the second comparison.
 
 Open: in cases 2 and 3 `verify` cannot finish, which has an expected-failure test.
 
-Test: `tests/engine/test_ties.py`.
+Test: `tests/engine/operators/test_ties.py`.

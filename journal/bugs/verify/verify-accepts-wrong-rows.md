@@ -13,7 +13,7 @@
 
 **Cost:** For logs of net changes, the scratch database also holds the logged values.
 
-**Tests:** `tests/rebuild/test_verify_unlogged_changes.py`
+**Tests:** `tests/system/rebuild/test_verify_unlogged_changes.py`
 
 ## A wrong counter that keeps being incremented
 

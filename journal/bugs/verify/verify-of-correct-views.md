@@ -12,4 +12,4 @@ out of the validation. The salvage of a damaged mirror used the same function. I
 **An expression that fails on an excluded row.** DuckDB may evaluate it before the join. Only casts had a second attempt. A third now
 puts each scalar operation in `TRY`. That hides nothing: a view with a blocking error is refused earlier, and a wrong NULL is a difference.
 
-Tests: `tests/cluster/test_join_check.py`, `tests/columnar/test_malformed_rows.py`.
+Tests: `tests/verification/test_join_check.py`, `tests/columnar/test_malformed_rows.py`.

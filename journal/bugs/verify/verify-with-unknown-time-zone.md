@@ -10,4 +10,4 @@ that it accepts the same spellings as the view.
 
 Open: the other failures that `TRY` lets through, such as a `time_bucket` of width 0, still keep `verify` from finishing.
 
-Test: `test_unneeded_time_zone_may_be_unknown` in `tests/cluster/test_join_check.py`. The open case follows it, and is expected to fail.
+Test: `test_unneeded_time_zone_may_be_unknown` in `tests/verification/test_join_check.py`. The open case follows it, and is expected to fail.

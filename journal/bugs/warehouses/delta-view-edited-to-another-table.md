@@ -23,4 +23,4 @@ The offset is added in `crossfeed.positions`, the status and the export's commit
 
 **Cost:** No query and no repair. The catalog keeps the table names of each view that has ever read a Delta source. Views of one source can report different generations.
 
-**Tests:** `tests/rebuild/test_edited_delta_tables.py`
+**Tests:** `tests/system/rebuild/test_edited_delta_tables.py`

@@ -10,4 +10,4 @@ opens the builds first, so the edit was published with the old generation and a 
 
 **Cost.** One write of the catalog at the first start after an upgrade, and one entry for each export of a view with a Delta source.
 
-**Tests.** `tests/rebuild/test_edited_delta_tables.py`
+**Tests.** `tests/system/rebuild/test_edited_delta_tables.py`

@@ -4,7 +4,7 @@
 
 The first matrix missed 10 s in four cells, a 10-minute backlog took 120 to 156 s, and a restart of everything took
 57 and 149 s. The first two were measured where the sources and their load took six of eight cores, so they mixed the
-system's faults with the test bed's. The sources now run on a second machine. The final figures are in docs/fault-tests.md.
+system's faults with the test bed's. The sources now run on a second machine. The final figures are in docs/internals/fault-tests.md.
 They have both more cores and the changes below, and no run separates the two.
 
 ## Catching up

@@ -120,7 +120,7 @@ it reads several pages. A background scrub is cheap, but finds the damage after 
 would put a lookup and a pin into every kernel.
 
 The block layer does see each read from the disk, so the check belongs there, where it costs nothing for cached pages.
-The decision is to build none, and to state the requirement in docs/cluster.md.
+The decision is to build none, and to state the requirement in docs/operations/cluster.md.
 
 ## Limits
 

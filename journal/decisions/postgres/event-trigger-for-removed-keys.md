@@ -15,4 +15,4 @@ its new partition gets an identity.
 
 **Cost.** With 100 published tables, an `ALTER TABLE` took 1.06 ms instead of 0.38 ms (medians of 60).
 
-**Tests.** `tests/sources/postgres/test_source_writes.py` executes the SQL block of the manual, and also asserts the failure without it.
+**Tests.** `tests/sources/postgres/ddl/test_source_writes.py` executes the SQL block of the manual, and also asserts the failure without it.

@@ -3,7 +3,7 @@
 ## The problem
 
 The emitter receives calls whose functions PostgreSQL has resolved. DuckDB often has a function of the same name
-with another meaning. Of 259 queries in `tests/serving/dialect` (analysts' idioms, BI tools' forms, and the known kinds of
+with another meaning. Of 259 queries in `tests/serving/sql/dialect` (analysts' idioms, BI tools' forms, and the known kinds of
 difference), a gateway that passed the text to DuckDB answered 119 differently without an error and refused 51.
 That count includes result types, column names and a numeric's trailing zeros. Of 1,500 random queries, 797 differed.
 

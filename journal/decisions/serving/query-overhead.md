@@ -38,7 +38,7 @@ Any DuckDB statement costs 0.4 ms or more, and half as much again in its pool's 
 
 Caching translations across different literals was not built. A literal changes types and folded constants, and the
 gain is at most 2 ms. A query that Arrow cannot finish, such as one with a window or HAVING, still pays for DuckDB.
-docs/querying.md has the current figures.
+docs/guides/querying.md has the current figures.
 
 ## Heavy users
 

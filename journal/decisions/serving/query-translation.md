@@ -84,7 +84,7 @@ exactly what a scan computes.
 
 ## Checks
 
-`tests/serving/dialect/test_query_structures.py` compares names, types and text with a real PostgreSQL, on one query
+`tests/serving/sql/dialect/test_query_structures.py` compares names, types and text with a real PostgreSQL, on one query
 or more for each kind of node, and on random nestings of joins, groups, subqueries and set operations. A run of 700
 such nestings had no difference and no refusal.
 

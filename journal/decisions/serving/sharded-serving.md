@@ -73,7 +73,7 @@ one at a time, and both optimizers are now disabled:
 
 | Optimizer | Wrong result | CPU on 3M rows: on, off |
 |---|---|---|
-| `top_n_window_elimination` | `QUALIFY row_number() = 1` over a join with a window subquery returned another column's values (`tests/serving/test_session.py`). It could also prefer a NULL sort key | 0.28 s, 0.72 s |
+| `top_n_window_elimination` | `QUALIFY row_number() = 1` over a join with a window subquery returned another column's values (`tests/serving/wire/test_session.py`). It could also prefer a NULL sort key | 0.28 s, 0.72 s |
 | `partial_aggregate_pushdown` | A decimal `sum` over an inner and a left join, with `HAVING count(*) <> 92 OR ...`, was 100 times too large. It showed on tables, not through a gateway's views | 0.04 s, 0.04 s for one join |
 
 Others were left, because they need rare values or have no switch: rewrites that confuse -0.0 with 0.0 or mishandle

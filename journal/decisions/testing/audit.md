@@ -4,7 +4,7 @@
 
 The tests came with the code, so they share its assumptions, and no run had the whole target scenario at once. A
 model that had written none of the product listed what the manual promises, reviewed the checker, and recorded
-client histories on separate machines. Both final runs used commit e4fac3d. Their figures are in docs/fault-tests.md.
+client histories on separate machines. Both final runs used commit e4fac3d. Their figures are in docs/internals/fault-tests.md.
 
 ## Promises and their evidence
 

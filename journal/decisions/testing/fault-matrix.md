@@ -1,6 +1,6 @@
 # The fault matrix after the correctness fixes
 
-docs/fault-tests.md has the steady phase at commit a1ce0f0: 92 of 93 faults kept their limit, and all 157 sampled versions and 74 of the export were exact.
+docs/internals/fault-tests.md has the steady phase at commit a1ce0f0: 92 of 93 faults kept their limit, and all 157 sampled versions and 74 of the export were exact.
 The machine had no idle core for much of that time, so the runs had a raised scheduling priority.
 
 The runs found [a coordinator that never returned to standby](../../bugs/cluster/deposed-coordinator-ignores-cancellation.md), and several causes of

@@ -71,7 +71,7 @@ There the message names the connection timeout from about second 22. Neither of 
 
 | Option | Cost |
 |---|---|
-| An absence timeout of 5 s | Ordinary takeovers have [taken up to 7.8 s](../../../docs/fault-tests.md#the-matrix), and would stop views |
+| An absence timeout of 5 s | Ordinary takeovers have [taken up to 7.8 s](../../../docs/internals/fault-tests.md#the-matrix), and would stop views |
 | Count the absence from the shard's last progress, while no capture has reported | Keeps 10 s for an ordinary takeover, and is the better candidate. It must not stop a view whose log is only late, so it needs tests with `delay-log` |
 
 It has a row in the known issues, but no expected failure yet.

@@ -23,7 +23,7 @@ fencing give `exact_contents`, and an unconfirmed gateway gives `monotonic_reads
 
 ## Review against the documents
 
-A second reading listed each promise of docs/guarantees.md and docs/cluster.md, and looked for its check.
+A second reading listed each promise of docs/guarantees.md and docs/operations/cluster.md, and looked for its check.
 
 | Gap | Change | What it found |
 |---|---|---|

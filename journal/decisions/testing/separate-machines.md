@@ -3,7 +3,7 @@
 ## Problem
 
 One machine cannot lose power or skew a clock, and its object store shares idle cores with everything else.
-The set-up is in docs/fault-tests.md, and later runs are in journal/decisions/testing/audit.md. This is the first 20-minute run, on commit
+The set-up is in docs/internals/fault-tests.md, and later runs are in journal/decisions/testing/audit.md. This is the first 20-minute run, on commit
 37a7302, at 40,000 changes/s with four one-core MinIO nodes. All 33 samples were exact, also through two power
 losses of the whole pipeline. The faults below cost only time.
 

@@ -211,7 +211,9 @@ def _describe_validation_error(path: Path, document: dict[str, Any], details: Er
             hint = f"Did you mean {names[0]!r}?" if names else "Remove it, or move it to its section."
             return ConfigError(f"{path}: unknown key {key}", hint)
         case "missing":
-            return ConfigError(f"{path}: the key {key} is missing", "Add it; see docs/configuration.md.")
+            return ConfigError(
+                f"{path}: the key {key} is missing", "Add it; see docs/reference/configuration.md."
+            )
         case "union_tag_invalid" | "union_tag_not_found":
             given = document["sources"][location[1]].get("type")
             problem = "is missing" if given is None else f"cannot be {given!r}"

@@ -2,8 +2,8 @@
 
 Views are evaluated with no optimizer pass, and the results that check them with only the passes that joins
 need. So a fault in a pass cannot make both wrong in the same way. journal/decisions/planner/duckdb-faults.md
-has each fault and the cost of avoiding it. Enable a pass again when tests/serving/test_duckdb_faults.py
-passes with it.
+has each fault and the cost of avoiding it. Enable a pass again when
+tests/serving/planning/test_duckdb_faults.py passes with it.
 """
 
 from enum import Enum, auto

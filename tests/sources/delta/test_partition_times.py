@@ -13,9 +13,9 @@ from crossfeed.model.cell_errors import CellError, get_error_column_name
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.predicates import Comparison
 from crossfeed.sources.delta.session import _decode_token
-from tests.rebuild.support import ObservedPipeline
 from tests.sources.predicates import with_predicate
 from tests.sources.replica import Replica, describe_with_errors
+from tests.system.rebuild.support import ObservedPipeline
 
 NOON = "2020-06-01 12:00:00"
 CONFIG = """

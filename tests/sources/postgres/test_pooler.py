@@ -5,9 +5,9 @@ import pytest
 
 from crossfeed.model.errors import ConfigError
 from tests.cli.support import execute_sql, list_replication_objects, run_command, write_config
-from tests.rebuild.support import ObservedPipeline
 from tests.sources.postgres.database import create_postgres_source
 from tests.sources.postgres.pgbouncer import PgBouncer
+from tests.system.rebuild.support import ObservedPipeline
 
 # PgBouncer itself leaves any client's application_name to the next client that sends none.
 SESSION_QUERY = "SELECT pg_backend_pid(), name, setting FROM pg_settings WHERE name <> 'application_name'"

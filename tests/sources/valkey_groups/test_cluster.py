@@ -15,7 +15,6 @@ from crossfeed.sources.valkey.state import ResumeToken, decode_record
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers.valkey_groups import ValkeyClusterNode
 from tests.background import run_repeatedly
-from tests.rebuild.support import ObservedPipeline
 from tests.sources.valkey.support import (
     build_source,
     connect,
@@ -24,6 +23,7 @@ from tests.sources.valkey.support import (
     run_commands,
     start_replica,
 )
+from tests.system.rebuild.support import ObservedPipeline
 from tests.waiting import wait_until
 
 PAIR_COUNT = 60

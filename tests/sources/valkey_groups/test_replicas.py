@@ -17,8 +17,6 @@ from crossfeed.sources.valkey.replication_info import WriteQuorum
 from crossfeed.sources.valkey.topology import connect_to_primaries
 from crossfeed.testbed.proxy import Proxy
 from tests.background import run_repeatedly
-from tests.rebuild.support import ObservedPipeline
-from tests.rebuild.test_database_identity import write_config
 from tests.sources.valkey.support import (
     assert_converges,
     build_replica,
@@ -28,6 +26,8 @@ from tests.sources.valkey.support import (
     run_commands,
     start_replica,
 )
+from tests.system.rebuild.support import ObservedPipeline
+from tests.system.rebuild.test_database_identity import write_config
 from tests.waiting import wait_until
 
 DELAY_EXEMPTION = "CONFIG SET repl-diskless-sync-delay 3600"

@@ -10,7 +10,6 @@ from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers.ports import PortReservation
 from crossfeed.testbed.servers.valkey_groups import SentinelServer
 from tests.background import run_repeatedly
-from tests.rebuild.support import ObservedPipeline
 from tests.sources.valkey.support import (
     assert_converges,
     build_server,
@@ -19,6 +18,7 @@ from tests.sources.valkey.support import (
     run_commands,
     start_replica,
 )
+from tests.system.rebuild.support import ObservedPipeline
 from tests.waiting import wait_until
 
 CONFIG = """

@@ -6,7 +6,6 @@ import pytest
 
 from crossfeed.sources.valkey import state
 from crossfeed.sources.valkey.client import Client
-from tests.rebuild.support import ObservedPipeline
 from tests.sources.valkey.support import (
     build_server,
     build_server_with_renamed_command,
@@ -15,6 +14,7 @@ from tests.sources.valkey.support import (
     start_replica,
 )
 from tests.sources.valkey_groups.test_sentinel import CONFIG
+from tests.system.rebuild.support import ObservedPipeline
 from tests.waiting import wait_until
 
 UNLOGGED_WRITE = "redis.set_repl(redis.REPL_NONE); redis.call('HSET', 'tier:1', 'points', 2)"
