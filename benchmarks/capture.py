@@ -31,9 +31,9 @@ from pipeline_shapes import ORDER_COLUMNS, POSTGRES_SETTINGS, WIDE_COLUMNS, run_
 
 from crossfeed.catalog.reconciliation import store_catalog
 from crossfeed.config.loader import load_config
-from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.postgres.client.transactions import parse_lsn
 from crossfeed.sources.registry import create_source
+from crossfeed.sources.session import SessionRequest
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import CaptureRecord, ShardId

@@ -17,8 +17,8 @@ import pyarrow as pa
 from crossfeed.config.loader import load_config
 from crossfeed.model.changes import encode_changes
 from crossfeed.model.concurrency import map_in_threads
-from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.registry import create_source
+from crossfeed.sources.session import SessionRequest
 from crossfeed.storage.encoding import compress_table
 from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import TIER_NAMES, FreightSize

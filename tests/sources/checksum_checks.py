@@ -6,8 +6,8 @@ from contextlib import closing
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import compare_arrays, get_array
-from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.checksums import select_differing_rows
+from crossfeed.sources.session import SessionRequest
 
 
 def read_table(source, table):

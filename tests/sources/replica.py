@@ -10,7 +10,7 @@ import pyarrow as pa
 from crossfeed.model.changes import Operation
 from crossfeed.model.errors import DataError, LogGapError
 from crossfeed.model.predicates import format_predicate
-from crossfeed.sources.base import SessionRequest
+from crossfeed.sources.session import SessionRequest
 
 
 def describe_with_errors(source, name):
@@ -30,7 +30,7 @@ def _select_keys(table, rows, predicate):
 
 
 class Replica:
-    """Follows one source shard by the protocol in `crossfeed.sources.base`.
+    """Follows one source shard by the protocol in `crossfeed.sources.reads`.
 
     `rows[table_name]` maps each primary key tuple to its row, at `checkpoint`.
     """

@@ -1,4 +1,4 @@
-"""Lookups, pages and predicates of `crossfeed.sources.base`, under concurrent writes, for every connector."""
+"""Lookups, pages and predicates, under concurrent writes, for every connector."""
 
 import pyarrow as pa
 import pytest

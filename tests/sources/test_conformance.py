@@ -1,4 +1,4 @@
-"""The promises of `crossfeed.sources.base`, checked for every connector against a real server."""
+"""The promises of `crossfeed.sources.session`, checked for every connector against a real server."""
 
 import contextlib
 

@@ -15,10 +15,12 @@ from crossfeed.model.changes import Changes, Operation, build_deletes, concatena
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.positions import Checkpoint, LogOffset
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import Source, SourceSession, TableReader
+from crossfeed.sources.base import Source
 from crossfeed.sources.checksums import ReadRows, TableChecksums, select_differing_rows
 from crossfeed.sources.comparison import RowComparison
 from crossfeed.sources.multisets import expand_rows, get_weights
+from crossfeed.sources.reads import TableReader
+from crossfeed.sources.session import SourceSession
 from crossfeed.sources.warehouse import coalesce_tables
 
 

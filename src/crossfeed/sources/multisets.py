@@ -18,8 +18,8 @@ from crossfeed.columnar.arrays import (
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, Column, TableSchema
-from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, limit_chunk_row_count
 from crossfeed.sources.hash_inputs import get_lengths, join_bytes, pack_values
+from crossfeed.sources.reads import DEFAULT_CHUNK_ROW_COUNT, limit_chunk_row_count
 
 DIGEST_COLUMN = Column(f"{HIDDEN_COLUMN_PREFIX}digest", "BLOB")
 WEIGHT_COLUMN = Column(f"{HIDDEN_COLUMN_PREFIX}copy_count", "BIGINT")

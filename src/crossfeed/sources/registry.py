@@ -4,7 +4,8 @@ import pkgutil
 
 from crossfeed.config.definitions import check_url_is_known
 from crossfeed.config.sources import SourceConfig
-from crossfeed.sources.base import ShardContext, Source
+from crossfeed.sources.base import Source
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.metering import EgressMeter
 from crossfeed.sources.rate_limit import get_rate_limiter
 

@@ -20,7 +20,9 @@ from crossfeed.model.names import match_name
 from crossfeed.model.private_database import Optimizer, open_database
 from crossfeed.model.schema import RAW_KEY_COLUMN, TableSchema
 from crossfeed.model.types import quote_identifier
-from crossfeed.sources.base import LogBatch, ShardContext, SourceSession
+from crossfeed.sources.context import ShardContext
+from crossfeed.sources.log_batch import LogBatch
+from crossfeed.sources.session import SourceSession
 
 BATCH_BYTE_COUNT = 32 << 20
 

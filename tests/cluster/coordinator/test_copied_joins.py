@@ -7,7 +7,7 @@ from crossfeed.cluster.coordinator.steps.scheduling import Scheduler
 from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.stored_view import StoredView
-from crossfeed.sources.base import list_pair_keys
+from crossfeed.sources.log_batch import list_pair_keys
 from crossfeed.storage.records import CaptureRecord, Cursor, InitialCopy, ViewDefinition, ViewRecord
 from crossfeed.storage.segments import Stream
 from tests.planner.catalog import plan_sql

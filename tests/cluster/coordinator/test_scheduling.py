@@ -10,7 +10,7 @@ from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
 from crossfeed.model.changes import Changes
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.stored_view import StoredView
-from crossfeed.sources.base import list_pair_keys
+from crossfeed.sources.log_batch import list_pair_keys
 from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.records import CaptureRecord, Cursor, ViewDefinition, ViewRecord
 from crossfeed.storage.segments import Stream, write_segment

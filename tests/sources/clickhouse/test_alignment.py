@@ -7,10 +7,10 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 import pytest
 
 from crossfeed.model.errors import ConfigError
-from crossfeed.sources.base import list_pair_keys
 from crossfeed.sources.clickhouse.alignment import AlignmentQuery
 from crossfeed.sources.clickhouse.client import Client
 from crossfeed.sources.clickhouse.diff import TableDiff
+from crossfeed.sources.log_batch import list_pair_keys
 
 # `old_parts_lifetime` has a server's default. That of the embedded engine is 0.
 MERGE_TREE = (

@@ -11,11 +11,11 @@ import pytest
 from crossfeed.cluster.capture.identity import store_database_id, verify_identity
 from crossfeed.config.sources import ClickHouseConfig
 from crossfeed.model.errors import ConfigError, TransientError
-from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.clickhouse.catalog import fetch_table_identity
 from crossfeed.sources.clickhouse.source import ClickHouseSource
 from crossfeed.sources.identity import check_shard_identities
 from crossfeed.sources.registry import create_source
+from crossfeed.sources.session import SessionRequest
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import CaptureRecord, ShardId

@@ -9,7 +9,7 @@ from bson import Binary, DatetimeMS, Decimal128, Int64, MaxKey, MinKey, ObjectId
 from pymongo import monitoring
 
 from crossfeed.config.sources import MongoConfig
-from crossfeed.sources.base import ShardContext
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.mongodb.source import MongoSource
 from crossfeed.sources.rate_limit import RateLimiter
 from tests.sources.mongodb.helpers import COLUMNS, build_replica, get_rows, get_url

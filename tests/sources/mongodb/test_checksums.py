@@ -11,7 +11,7 @@ import pytest
 from bson import Binary, Decimal128, Int64, MaxKey, ObjectId, Regex
 
 from crossfeed.model.errors import DataError
-from crossfeed.sources.base import SessionRequest
+from crossfeed.sources.session import SessionRequest
 from tests.sources.checksum_checks import (
     assert_distinct_values_hash_differently,
     assert_nothing_is_fetched,

@@ -6,8 +6,8 @@ from contextlib import closing
 import pymongo
 import pytest
 
-from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.mongodb import pending_reads
+from crossfeed.sources.session import SessionRequest
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import MongoServer
 from tests.background import run_repeatedly

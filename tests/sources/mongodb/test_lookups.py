@@ -13,7 +13,7 @@ from bson import Binary, Decimal128, Int64, MaxKey, MinKey, ObjectId, Timestamp
 from crossfeed.model.errors import DataError, TransientError
 from crossfeed.model.positions import Position
 from crossfeed.model.predicates import Comparison
-from crossfeed.sources.base import SessionRequest
+from crossfeed.sources.session import SessionRequest
 from crossfeed.testbed.servers import MongoServer
 from tests.sources.checksum_checks import count_selected_rows
 from tests.sources.mongodb.helpers import build_replica, build_source, get_url

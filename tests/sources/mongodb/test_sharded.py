@@ -14,11 +14,11 @@ from bson import Int64, MinKey
 from pymongo.read_concern import ReadConcern
 
 from crossfeed.model.errors import ConfigError, LogGapError, TransientError
-from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.mongodb.client import Client
 from crossfeed.sources.mongodb.scalars import format_json
 from crossfeed.sources.mongodb.shard_continuity import check_shard_oplogs
 from crossfeed.sources.mongodb.sharding import fetch_primary_ids
+from crossfeed.sources.session import SessionRequest
 from crossfeed.testbed.servers import MongoServer, ShardedMongoCluster
 from crossfeed.testbed.servers.mongo_cluster import MongosServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST

@@ -4,8 +4,8 @@ import shutil
 import pytest
 
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
-from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.postgres.client.names import get_object_name
+from crossfeed.sources.session import SessionRequest
 from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.servers.ports import PortReservation
 from tests.sources.postgres.database import Database, create_postgres_source

@@ -13,7 +13,7 @@ import pytest
 from crossfeed.model.changes import Operation
 from crossfeed.model.errors import TransientError
 from crossfeed.model.positions import Checkpoint
-from crossfeed.sources.base import SessionRequest
+from crossfeed.sources.session import SessionRequest
 from crossfeed.sources.valkey.state import ResumeToken, decode_record
 from crossfeed.sources.valkey.stream import open_stream_at_head
 from crossfeed.testbed.proxy import Proxy

@@ -16,13 +16,13 @@ from typing import Any
 from pydantic import TypeAdapter
 
 from crossfeed.cli.init.arguments import SourceArgument, parse_arguments
-from crossfeed.cli.init.discovery import MAX_TABLE_COUNT, DiscoveredTable, discover_tables
 from crossfeed.config.sources import SourceConfig
 from crossfeed.model.errors import ConfigError, DataError
 from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import TableDescription
 from crossfeed.model.types import quote_identifier
 from crossfeed.sources.base import Source
+from crossfeed.sources.discovery import MAX_TABLE_COUNT, DiscoveredTable
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.pipeline_storage import create_pipeline_id
 
@@ -86,10 +86,8 @@ def _create_source(argument: SourceArgument, tables: Sequence[DiscoveredTable], 
 def _inspect_source(argument: SourceArgument) -> _InspectedSource:
     # Only a URL that its connector accepts is well-formed enough for its password to be found and replaced.
     for shard in range(1, len(argument.urls)):
-        next(discover_tables(_create_source(argument, [], shard).context), None)
-    tables = list(
-        itertools.islice(discover_tables(_create_source(argument, []).context), MAX_TABLE_COUNT + 1)
-    )
+        next(_create_source(argument, [], shard).discover_tables(), None)
+    tables = list(itertools.islice(_create_source(argument, []).discover_tables(), MAX_TABLE_COUNT + 1))
     problems = [] if tables else [f"source {argument.name!r} has no tables"]
     if len(tables) > MAX_TABLE_COUNT:
         tables.pop()

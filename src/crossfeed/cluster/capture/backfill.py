@@ -12,8 +12,9 @@ from crossfeed.model.changes import Changes
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import DataError, UnreadableObjectError
 from crossfeed.model.positions import LogOffset
-from crossfeed.sources.base import Source, SourceSession
+from crossfeed.sources.base import Source
 from crossfeed.sources.diff import diff_keyless_table, diff_table
+from crossfeed.sources.session import SourceSession
 from crossfeed.storage.encoding import encode_header, read_header
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.records import Backfill, ViewSnapshot

@@ -8,8 +8,8 @@ from crossfeed.cluster.capture.session import CaptureSession
 from crossfeed.cluster.transport.connection import Connection
 from crossfeed.cluster.transport.messages import LookUpRows, Message, RowsFound
 from crossfeed.model.errors import LogGapError, TransientError
-from crossfeed.sources.base import Page
 from crossfeed.sources.metering import EgressMeter
+from crossfeed.sources.reads import Page
 from crossfeed.storage.encoding import compress_table, decompress_table
 
 _THREAD_COUNT = 8

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from crossfeed.model.repairs import RepairSummary
-from crossfeed.sources.base import LogBatch
+from crossfeed.sources.log_batch import LogBatch
 from crossfeed.storage.records import CaptureRecord, ShardId, ViewSnapshot
 
 

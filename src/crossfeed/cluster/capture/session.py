@@ -47,7 +47,9 @@ from crossfeed.model.errors import (
 )
 from crossfeed.model.positions import LogOffset, Position
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import LogBatch, SessionRequest, Source, StateUpdate
+from crossfeed.sources.base import Source
+from crossfeed.sources.log_batch import LogBatch, StateUpdate
+from crossfeed.sources.session import SessionRequest
 from crossfeed.storage.encoding import encode_header, read_header
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.owned_record import OwnedRecord

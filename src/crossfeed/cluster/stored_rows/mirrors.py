@@ -3,7 +3,7 @@
 A mirror at a committed version is its table at an exact position P. So a copy of one mirror is exact when
 the log is replayed from P. Columns from several origins are joined by primary key. Each origin includes
 every commit up to the start of the table's backfill, so the result is a set of chunks in the sense of
-`crossfeed.sources.base`. A key that one origin lacks was inserted or deleted after that start, and the
+`crossfeed.sources.reads`. A key that one origin lacks was inserted or deleted after that start, and the
 replay does so again.
 """
 

@@ -12,7 +12,7 @@ The log keeps the stored rows current. A row that is not stored becomes needed i
 3. Its key gets a reference. The key is looked up, so this mirror is resolved after the semijoin's relation.
 
 Lookups are as of the version's position, so a row that one returns replaces the log's changes to it. While
-a view is loaded they are as of a later one, and count as chunks in the sense of `crossfeed.sources.base`.
+a view is loaded they are as of a later one, and count as chunks in the sense of `crossfeed.sources.reads`.
 """
 
 import zlib

@@ -50,7 +50,7 @@ class MirrorResolver:
     """Applies collapsed changes to the rows of one mirror whose primary keys hash to this worker.
 
     Methods take `is_exact`, which is false while the log is replayed over a backfill. A partial update
-    may then find no row, and is dropped (see `crossfeed.sources.base`). Afterwards that is an error.
+    may then find no row, and is dropped (see `crossfeed.sources.reads`). Afterwards that is an error.
     """
 
     def __init__(self, mirror: Mirror, layout: RelationLayout, relation: Relation) -> None:

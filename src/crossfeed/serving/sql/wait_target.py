@@ -9,7 +9,6 @@ with one takes the generation from that head, and no served position of an earli
 It also waits while capture cannot read the head, since the caller may have reached a restored source.
 """
 
-import re
 from collections.abc import Mapping
 
 import msgspec
@@ -19,6 +18,7 @@ from crossfeed.model.status import ShardStatus
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.status import check_view_published
 from crossfeed.serving.store.view_state import ViewStates
+from crossfeed.sources.position_text import parse_position
 from crossfeed.storage.records import ShardId
 
 Heads = Mapping[ShardId, HeadRead]
@@ -44,7 +44,7 @@ class WaitTarget(msgspec.Struct, frozen=True):
 
     def list_missing_heads(self, views: ViewStates, heads: Heads) -> set[ShardId]:
         """Return the shards whose head `is_reached` needs, and `heads` lacks."""
-        if self.position is not None and _parse_position(self.position)[1]:
+        if self.position is not None and parse_position(self.position).names_generation:
             return set()
         probed_ids = {shard_id for shard_id, head in heads.items() if head.offset is not None}
         return {ShardId(shard.source, shard.shard) for shard in self._list_shards(views)} - probed_ids
@@ -64,7 +64,7 @@ class WaitTarget(msgspec.Struct, frozen=True):
                 return False
         if self.position is None:
             return all(shard.complete_at >= self.called_at for shard in shards)
-        return all(_includes_position(shard, self.position) for shard in shards)
+        return all(parse_position(shard.position).includes(parse_position(self.position)) for shard in shards)
 
     def _list_shards(self, views: ViewStates) -> list[ShardStatus]:
         """Check the arguments, and return their rows of `crossfeed.positions`, or none until all exist."""
@@ -98,32 +98,12 @@ def _check_position(shards: list[ShardStatus], position: str) -> None:
             f"source {shards[0].source!r} has several shards, each with its own positions",
             "pass the shard's index: shard => 0",
         )
-    notation = _parse_position(position)[0]
+    notation = parse_position(position).notation
     for shard in shards:
-        if notation is None or notation != _parse_position(shard.position)[0]:
+        if notation is None or notation != parse_position(shard.position).notation:
             raise SqlError(
                 SqlState.INVALID_PARAMETER_VALUE,
                 f"position {position!r} cannot be compared with source {shard.source!r}, "
                 f"at {shard.position!r}",
                 "omit the position to wait for every commit made before the call",
             )
-
-
-def _includes_position(shard: ShardStatus, position: str) -> bool:
-    _, served_log, served_offset = _parse_position(shard.position)
-    _, log, offset = _parse_position(position)
-    return log == served_log and offset <= served_offset
-
-
-def _parse_position(text: str) -> tuple[str | None, str, tuple[int, ...]]:
-    """Return the notation of a position, the log that it belongs to, and its offset in that log."""
-    text = text.strip()
-    if re.fullmatch(r"[0-9A-Fa-f]{1,8}/[0-9A-Fa-f]{1,8}", text):
-        return "postgres", "", tuple(int(part, 16) for part in text.split("/"))
-    if re.fullmatch(r"[0-9]{1,20}\.[0-9]{1,20}", text):
-        return "mongodb", "", tuple(map(int, text.split(".")))
-    if match := re.fullmatch(r"([0-9a-f]{40}):([0-9]{1,20})", text):
-        return "valkey", match[1], (int(match[2]),)
-    if re.fullmatch(r"[0-9]{1,20}", text):
-        return "delta", "", (int(text),)
-    return None, "", ()

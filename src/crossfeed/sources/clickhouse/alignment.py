@@ -21,10 +21,10 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 import pyarrow as pa
 from clickhouse_connect.driver.binding import format_str
 
-from crossfeed.sources.base import list_pair_keys
 from crossfeed.sources.clickhouse.catalog import format_name
 from crossfeed.sources.clickhouse.client import list_batches
 from crossfeed.sources.clickhouse.diff import TableDiff
+from crossfeed.sources.log_batch import list_pair_keys
 
 MARKER_GRANT_QUERY = "SELECT name, mutation_id FROM system.parts, system.mutations LIMIT 0"
 MARKER_GRANT_HINT = "Run: GRANT SELECT ON system.parts TO USER; GRANT SELECT ON system.mutations TO USER"

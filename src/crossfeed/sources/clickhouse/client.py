@@ -15,7 +15,7 @@ from urllib3.exceptions import HTTPError
 
 from crossfeed.config.sources import ClickHouseConfig
 from crossfeed.model.errors import ConfigError, TransientError
-from crossfeed.sources.base import ShardContext
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.rate_limit import ResultT, ThrottledError
 from crossfeed.storage.temporary_files import open_temporary_file
 

@@ -35,15 +35,6 @@ from crossfeed.model.errors import (
 )
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import (
-    Chunk,
-    LogBatch,
-    SessionRequest,
-    ShardContext,
-    StateUpdate,
-    limit_chunk_row_count,
-    list_pair_keys,
-)
 from crossfeed.sources.clickhouse.alignment import (
     MARKER_GRANT_HINT,
     MEMORY_JOIN_HINT,
@@ -63,6 +54,10 @@ from crossfeed.sources.clickhouse.state import (
     encode_snapshot,
     encode_updates,
 )
+from crossfeed.sources.context import ShardContext
+from crossfeed.sources.log_batch import LogBatch, StateUpdate, list_pair_keys
+from crossfeed.sources.reads import Chunk, limit_chunk_row_count
+from crossfeed.sources.session import SessionRequest
 from crossfeed.sources.warehouse import PollingSession, group_changes
 
 # Replaying an update copies the index, so their number bounds the time to open a session.

@@ -7,8 +7,11 @@ from crossfeed.config.sources import ClickHouseConfig
 from crossfeed.model.errors import ConfigError, ProblemList
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import Column, TableDescription, TableProfile, TableSchema
-from crossfeed.sources.base import SessionRequest, Source, SourceSession
+from crossfeed.sources.base import Source
+from crossfeed.sources.clickhouse.discovery import discover_tables
+from crossfeed.sources.discovery import DiscoveredTable
 from crossfeed.sources.identity import SourceIdentity
+from crossfeed.sources.session import SessionRequest, SourceSession
 from crossfeed.sources.warehouse import resolve_primary_key
 
 try:
@@ -39,6 +42,9 @@ from crossfeed.sources.clickhouse.session import ClickHouseSession
 
 class ClickHouseSource(Source[ClickHouseConfig]):
     """One ClickHouse server. Nothing is ever written to it."""
+
+    def discover_tables(self) -> Iterator[DiscoveredTable]:
+        return discover_tables(self.context)
 
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
         with closing(Client(self.context)) as client:

@@ -10,7 +10,6 @@ import pyarrow as pa
 
 from crossfeed.model.positions import LogOffset
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import Chunk, limit_chunk_row_count
 from crossfeed.sources.delta.actions import DataFile
 from crossfeed.sources.delta.data_files import (
     DataFileReader,
@@ -25,6 +24,7 @@ from crossfeed.sources.delta.schema import DeltaColumn
 from crossfeed.sources.delta.snapshot import Snapshot
 from crossfeed.sources.delta.split_reader import SplitReader
 from crossfeed.sources.log_filter import filter_rows
+from crossfeed.sources.reads import Chunk, limit_chunk_row_count
 
 _OPEN_ROW_GROUP_COUNT = 8
 

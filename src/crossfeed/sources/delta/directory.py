@@ -20,7 +20,7 @@ from pyarrow.fs import FileSelector, FileType
 from crossfeed.config.sources import DeltaConfig
 from crossfeed.model.errors import ConfigError, DataError, LogGapError, TransientError
 from crossfeed.model.names import match_name
-from crossfeed.sources.base import ShardContext
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.rate_limit import ResultT, ThrottledError
 
 READ_THREAD_COUNT = 4

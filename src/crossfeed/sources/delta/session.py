@@ -20,11 +20,14 @@ from crossfeed.config.sources import DeltaConfig
 from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import Chunk, LogBatch, Page, SessionRequest, ShardContext, check_generation
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.delta.backfill import plan_chunks
 from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.lookups import read_page, scan_rows
 from crossfeed.sources.delta.table_log import TableCursor, TableLog
+from crossfeed.sources.log_batch import LogBatch
+from crossfeed.sources.reads import Chunk, Page
+from crossfeed.sources.session import SessionRequest, check_generation
 from crossfeed.sources.warehouse import PollingSession, group_changes
 
 

@@ -12,14 +12,17 @@ from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, Probl
 from crossfeed.model.names import match_name
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import Column, TableDescription, TableProfile, TableSchema
-from crossfeed.sources.base import SessionRequest, Source, SourceSession
+from crossfeed.sources.base import Source
 from crossfeed.sources.delta.directory import TableDirectory
+from crossfeed.sources.delta.discovery import discover_tables
 from crossfeed.sources.delta.lookups import scan_rows
 from crossfeed.sources.delta.profile import profile_snapshot
 from crossfeed.sources.delta.replay import NoLogError, load_snapshot
 from crossfeed.sources.delta.session import DeltaSession
 from crossfeed.sources.delta.snapshot import Snapshot
+from crossfeed.sources.discovery import DiscoveredTable
 from crossfeed.sources.identity import SourceIdentity
+from crossfeed.sources.session import SessionRequest, SourceSession
 from crossfeed.sources.warehouse import resolve_primary_key
 
 _URL_PATTERN = re.compile(r"file:///.*|s3a?://[\w.-]+(/[^?@]*)?")
@@ -28,6 +31,9 @@ _INFALLIBLE_TYPES = ("BOOLEAN", "FLOAT", "DOUBLE", "DATE", "BLOB")  # They hold 
 
 class DeltaSource(Source[DeltaConfig]):
     """A directory whose subdirectories are Delta tables. Nothing is ever written to it."""
+
+    def discover_tables(self) -> Iterator[DiscoveredTable]:
+        return discover_tables(self.context)
 
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
         if len(name_parts) != 1:

@@ -28,7 +28,7 @@ from pymongo.synchronous.pool import Connection, Pool
 
 from crossfeed.config.sources import MongoConfig
 from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, LogGapError, TransientError
-from crossfeed.sources.base import ShardContext
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.mongodb import raw_bson
 from crossfeed.sources.mongodb.raw_bson import RawValues
 from crossfeed.sources.rate_limit import ThrottledError

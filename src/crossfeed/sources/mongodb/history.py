@@ -22,13 +22,13 @@ from typing import Any
 import msgspec
 
 from crossfeed.model.errors import DataError, LogGapError
-from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.mongodb.client import Client, Cursor, format_cluster_time, to_timestamp
 from crossfeed.sources.mongodb.decoder import DdlEvent
 from crossfeed.sources.mongodb.event_window import EventCounts
 from crossfeed.sources.mongodb.layout import CollectionLayout
 from crossfeed.sources.mongodb.pipeline import UNKNOWN_SHARD_KEY_OPERATION
 from crossfeed.sources.mongodb.shard_continuity import INTERVAL_DURATION
+from crossfeed.sources.session import SessionRequest
 
 _URL_HINT = "Check that the URL names the same replica set as before."
 

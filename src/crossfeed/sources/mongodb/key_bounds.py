@@ -18,7 +18,7 @@ import pyarrow.compute as pc
 from bson import ObjectId
 
 from crossfeed.model.errors import DataError
-from crossfeed.sources.base import LogBatch
+from crossfeed.sources.log_batch import LogBatch
 from crossfeed.sources.mongodb.backfill import find_rows
 from crossfeed.sources.mongodb.candidates import OBJECT_ID_PATTERN
 from crossfeed.sources.mongodb.client import Client, build_snapshot_concern

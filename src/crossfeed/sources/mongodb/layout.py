@@ -9,7 +9,7 @@ from typing import Any
 from crossfeed.config.sources import MongoConfig
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.schema import Column, TableSchema
-from crossfeed.sources.base import ShardContext
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.mongodb.candidates import has_candidates
 from crossfeed.sources.mongodb.filters import QueryField, build_filter
 from crossfeed.sources.mongodb.raw_bson import is_array_index

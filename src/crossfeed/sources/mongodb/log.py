@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.errors import LogGapError
 from crossfeed.model.positions import Checkpoint, Position
-from crossfeed.sources.base import LogBatch
+from crossfeed.sources.log_batch import LogBatch
 from crossfeed.sources.mongodb.client import Client, format_cluster_time
 from crossfeed.sources.mongodb.decoder import DdlEvent, decode_events
 from crossfeed.sources.mongodb.event_window import EventWindow

@@ -20,7 +20,6 @@ from crossfeed.columnar.arrays import assign_group_ids, get_array, get_arrays
 from crossfeed.config.sources import MongoConfig
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import TransientError
-from crossfeed.sources.base import Page
 from crossfeed.sources.hash_inputs import get_lengths
 from crossfeed.sources.mongodb.backfill import MAX_BOUND, MIN_BOUND, find_rows, list_bounds, read_range
 from crossfeed.sources.mongodb.candidates import build_in_condition, encode_candidates
@@ -32,6 +31,7 @@ from crossfeed.sources.mongodb.client import (
 )
 from crossfeed.sources.mongodb.layout import CollectionLayout
 from crossfeed.sources.mongodb.strings import has_many_spellings
+from crossfeed.sources.reads import Page
 
 _LOOKUP_THREAD_COUNT = 4
 _ELEMENT_HEADER_BYTES = 7

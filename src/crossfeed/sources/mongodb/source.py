@@ -12,19 +12,11 @@ from crossfeed.model.errors import ConfigError, ProblemList, TransientError
 from crossfeed.model.names import match_name
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
-from crossfeed.sources.base import (
-    DEFAULT_CHUNK_ROW_COUNT,
-    Chunk,
-    LogBatch,
-    Page,
-    SessionRequest,
-    ShardContext,
-    Source,
-    SourceSession,
-    check_generation,
-    limit_chunk_row_count,
-)
+from crossfeed.sources.base import Source
+from crossfeed.sources.context import ShardContext
+from crossfeed.sources.discovery import DiscoveredTable
 from crossfeed.sources.identity import SourceIdentity
+from crossfeed.sources.log_batch import LogBatch
 from crossfeed.sources.mongodb.backfill import (
     estimate_decoded_size,
     estimate_document_count,
@@ -34,6 +26,7 @@ from crossfeed.sources.mongodb.backfill import (
 )
 from crossfeed.sources.mongodb.checksums import MongoChecksums
 from crossfeed.sources.mongodb.client import Client, Cursor
+from crossfeed.sources.mongodb.discovery import discover_tables
 from crossfeed.sources.mongodb.history import History
 from crossfeed.sources.mongodb.key_bounds import KeyBounds
 from crossfeed.sources.mongodb.layout import CollectionLayout, build_schema
@@ -47,6 +40,8 @@ from crossfeed.sources.mongodb.sharding import (
     fetch_shard_keys,
     list_committing_transactions,
 )
+from crossfeed.sources.reads import DEFAULT_CHUNK_ROW_COUNT, Chunk, Page, limit_chunk_row_count
+from crossfeed.sources.session import SessionRequest, SourceSession, check_generation
 
 _HISTORY_CHECK_INTERVAL_SECONDS = 10
 _MIN_WIRE_VERSION = 21  # MongoDB 7.0, the first major release with `disambiguatedPaths`.
@@ -57,6 +52,9 @@ class MongoSource(Source[MongoConfig]):
     """One database of one replica set or sharded cluster. Capture creates nothing in it."""
 
     logs_every_write = True
+
+    def discover_tables(self) -> Iterator[DiscoveredTable]:
+        return discover_tables(self.context)
 
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
         name = self._find_declared_name(".".join(name_parts))

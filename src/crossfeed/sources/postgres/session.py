@@ -13,15 +13,8 @@ from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.errors import DataError, LogGapError, TransientError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import (
-    Chunk,
-    LogBatch,
-    Page,
-    SessionRequest,
-    ShardContext,
-    SourceSession,
-    StateUpdate,
-)
+from crossfeed.sources.context import ShardContext
+from crossfeed.sources.log_batch import LogBatch, StateUpdate
 from crossfeed.sources.log_filter import filter_changes
 from crossfeed.sources.postgres.client.connection import (
     Connection,
@@ -61,6 +54,8 @@ from crossfeed.sources.postgres.schema.publication import (
 )
 from crossfeed.sources.postgres.values.decoding import RowDecoder
 from crossfeed.sources.postgres.values.opaque_values import print_values
+from crossfeed.sources.reads import Chunk, Page
+from crossfeed.sources.session import SessionRequest, SourceSession
 from crossfeed.sources.snapshot_history import LoggedChanges
 
 _FORMAT_VERSION = 1

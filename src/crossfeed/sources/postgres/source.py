@@ -7,7 +7,8 @@ from contextlib import closing, contextmanager
 from crossfeed.config.sources import PostgresConfig
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
-from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, SessionRequest, Source, SourceSession
+from crossfeed.sources.base import Source
+from crossfeed.sources.discovery import DiscoveredTable
 from crossfeed.sources.identity import SourceIdentity
 from crossfeed.sources.postgres.client.connection import Connection, ConnectionPool
 from crossfeed.sources.postgres.client.copy_stream import compile_receive_kernel
@@ -25,11 +26,14 @@ from crossfeed.sources.postgres.reads.keyless_replay import KeylessReplay
 from crossfeed.sources.postgres.reads.profile import profile_table
 from crossfeed.sources.postgres.schema.catalog import fetch_catalog
 from crossfeed.sources.postgres.schema.deferred_tables import DeferredTables
+from crossfeed.sources.postgres.schema.discovery import discover_tables
 from crossfeed.sources.postgres.schema.publication import drop_publication
 from crossfeed.sources.postgres.schema.tables import describe_table
 from crossfeed.sources.postgres.session import PostgresSession
 from crossfeed.sources.postgres.values.kernels import compile_kernels
 from crossfeed.sources.postgres.values.results import compile_result_kernel
+from crossfeed.sources.reads import DEFAULT_CHUNK_ROW_COUNT
+from crossfeed.sources.session import SessionRequest, SourceSession
 
 _SLOT_NAMES_QUERY = "SELECT slot_name FROM pg_replication_slots WHERE database = current_database()"
 _logger = logging.getLogger(__name__)
@@ -41,6 +45,9 @@ class PostgresSource(Source[PostgresConfig]):
     logs_every_write = True
     has_replication_slots = True
     history_limits = HistoryLimits()
+
+    def discover_tables(self) -> Iterator[DiscoveredTable]:
+        return discover_tables(self.context)
 
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
         with self._connect() as connection:

@@ -11,7 +11,7 @@ import hiredis
 
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, CrossfeedError
-from crossfeed.sources.base import ShardContext
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.valkey.connection import TIMEOUT_SECONDS, Connection, Request
 from crossfeed.sources.valkey.packed_values import pack_fields
 from crossfeed.sources.valkey.scan_script import ScanPage, build_scan_request, decode_scan_reply

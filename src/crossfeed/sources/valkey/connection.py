@@ -13,7 +13,7 @@ import hiredis
 
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
-from crossfeed.sources.base import ShardContext
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.valkey.urls import URL_HINT, Login
 
 TIMEOUT_SECONDS = 10.0

@@ -15,7 +15,8 @@ import numpy as np
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.errors import TransientError
 from crossfeed.model.positions import Checkpoint
-from crossfeed.sources.base import RowReplay, ShardContext
+from crossfeed.sources.context import ShardContext
+from crossfeed.sources.reads import RowReplay
 from crossfeed.sources.valkey.client import Client, KeyRead
 from crossfeed.sources.valkey.connection import Connection
 from crossfeed.sources.valkey.interpreter import Interpreter

@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from crossfeed.model.addresses import Address
-from crossfeed.sources.base import LogBatch
+from crossfeed.sources.log_batch import LogBatch
 from crossfeed.sources.valkey.follower import Follower
 from crossfeed.sources.valkey.replica_probe import ReplicaProbe
 from crossfeed.sources.valkey.replication_info import LogProgress, parse_replica_offsets

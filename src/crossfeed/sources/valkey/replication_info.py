@@ -8,7 +8,7 @@ from contextlib import ExitStack, closing, suppress
 
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
-from crossfeed.sources.base import ShardContext
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.valkey.client import Client
 
 # Capture announces the port 0.

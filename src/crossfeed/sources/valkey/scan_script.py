@@ -11,7 +11,7 @@ from typing import Any
 
 import msgspec
 
-from crossfeed.sources.base import limit_chunk_row_count
+from crossfeed.sources.reads import limit_chunk_row_count
 from crossfeed.sources.valkey.connection import Request
 from crossfeed.sources.valkey.packed_values import pack_fields
 from crossfeed.sources.valkey.table_copy import Value

@@ -12,7 +12,7 @@ import msgspec
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
-from crossfeed.sources.base import ShardContext
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.connection import Connection
 from crossfeed.sources.valkey.follower import Follower

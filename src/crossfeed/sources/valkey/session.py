@@ -24,14 +24,10 @@ from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.errors import DataError, LogGapError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import (
-    Chunk,
-    LogBatch,
-    SessionRequest,
-    ShardContext,
-    SourceSession,
-    limit_chunk_row_count,
-)
+from crossfeed.sources.context import ShardContext
+from crossfeed.sources.log_batch import LogBatch
+from crossfeed.sources.reads import Chunk, limit_chunk_row_count
+from crossfeed.sources.session import SessionRequest, SourceSession
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.cluster import Cluster
 from crossfeed.sources.valkey.replica_gate import CheckpointQueue, ReplicaHistory

@@ -14,9 +14,14 @@ from crossfeed.model.errors import ConfigError, ProblemList
 from crossfeed.model.names import find_name_matches
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import TableDescription, TableSchema
-from crossfeed.sources.base import RowReplay, SessionRequest, ShardContext, Source, SourceSession
+from crossfeed.sources.base import Source
+from crossfeed.sources.context import ShardContext
+from crossfeed.sources.discovery import DiscoveredTable
 from crossfeed.sources.identity import SourceIdentity
+from crossfeed.sources.reads import RowReplay
+from crossfeed.sources.session import SessionRequest, SourceSession
 from crossfeed.sources.valkey.client import Client
+from crossfeed.sources.valkey.discovery import discover_tables
 from crossfeed.sources.valkey.packed_values import pack_fields, unpack_columns
 from crossfeed.sources.valkey.replay import KeyReplay
 from crossfeed.sources.valkey.replica_gate import ReplicaHistory
@@ -43,6 +48,9 @@ class ValkeySource(Source[ValkeyConfig]):
     def __init__(self, context: ShardContext[ValkeyConfig]) -> None:
         super().__init__(context)
         self._replica_history = dataclasses.replace(_get_url_history(context.url), delay_seconds={})
+
+    def discover_tables(self) -> Iterator[DiscoveredTable]:
+        return discover_tables(self.context)
 
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
         layout = TableLayout(self.context, self._resolve_table_name(".".join(name_parts)))

@@ -9,7 +9,8 @@ import pyarrow as pa
 
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError
-from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, StateUpdate, limit_chunk_row_count
+from crossfeed.sources.log_batch import StateUpdate
+from crossfeed.sources.reads import DEFAULT_CHUNK_ROW_COUNT, limit_chunk_row_count
 from crossfeed.sources.valkey.packed_values import pack_fields, unpack_fields
 from crossfeed.sources.valkey.slot_imports import ImportedRanges
 from crossfeed.sources.valkey.table_copy import Difference, TableCopy

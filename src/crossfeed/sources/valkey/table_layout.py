@@ -11,7 +11,7 @@ import pyarrow as pa
 from crossfeed.config.sources import ValkeyConfig
 from crossfeed.model.errors import ConfigError, DataError
 from crossfeed.model.schema import Column, TableSchema
-from crossfeed.sources.base import ShardContext
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.error_cells import build_rows
 from crossfeed.sources.valkey.conversion import convert_values, format_key_values
 from crossfeed.sources.valkey.key_pattern import KeyPattern

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from crossfeed.model.addresses import Address
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
-from crossfeed.sources.base import ShardContext
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.connection import Connection
 from crossfeed.sources.valkey.slot_imports import expand_ranges

@@ -5,7 +5,7 @@ import pyarrow as pa
 import pytest
 
 from crossfeed.model.errors import DataError
-from crossfeed.sources.base import SessionRequest
+from crossfeed.sources.session import SessionRequest
 from tests.sources.checksum_checks import (
     assert_distinct_values_hash_differently,
     assert_nothing_is_fetched,

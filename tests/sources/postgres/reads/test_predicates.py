@@ -4,8 +4,8 @@ import pytest
 
 from crossfeed.model.changes import Operation
 from crossfeed.model.predicates import Comparison
-from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.diff import diff_table
+from crossfeed.sources.session import SessionRequest
 from tests.sources.postgres.history import retain_history
 from tests.sources.postgres.values.test_types import CASES
 from tests.sources.predicates import list_comparisons, select_passing_rows, with_predicate

@@ -27,7 +27,7 @@ from crossfeed.engine.distribution.routing import Channel
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import LogOffset, Position
 from crossfeed.planner.access import sort_mirrors_for_load
-from crossfeed.sources.base import list_pair_keys
+from crossfeed.sources.log_batch import list_pair_keys
 from crossfeed.storage.records import (
     Backfill,
     CaptureRecord,

@@ -22,7 +22,7 @@ from crossfeed.model.errors import (
     TableLockedError,
     TransientError,
 )
-from crossfeed.sources.base import ShardContext
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.postgres.client import pooler
 from crossfeed.sources.rate_limit import ThrottledError, retry_throttled
 

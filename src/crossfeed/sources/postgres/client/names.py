@@ -5,7 +5,7 @@ import re
 
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX
 from crossfeed.model.types import quote_identifier
-from crossfeed.sources.base import ShardContext
+from crossfeed.sources.context import ShardContext
 
 DEFAULT_SCHEMA = "public"
 TABLE_OID_COLUMN = f"{HIDDEN_COLUMN_PREFIX}tableoid"

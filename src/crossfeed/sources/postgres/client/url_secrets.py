@@ -11,7 +11,7 @@ from contextlib import suppress
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
-from crossfeed.sources.base import ShardContext
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.postgres.client.connection import parse_url
 
 _SECRET_KEYS = {"password", "sslpassword", "scram_client_key", "scram_server_key", "oauth_client_secret"}

@@ -8,7 +8,7 @@ import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from crossfeed.model.errors import CrossfeedError
-from crossfeed.sources.base import ShardContext
+from crossfeed.sources.context import ShardContext
 from crossfeed.sources.postgres.client.connection import has_several_hosts, probe_server
 from crossfeed.sources.postgres.client.names import get_object_name
 from crossfeed.sources.postgres.client.pooler import PoolerError

@@ -15,7 +15,6 @@ from psycopg import sql
 
 from crossfeed.model.errors import DataError
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import CHUNK_BYTE_COUNT
 from crossfeed.sources.postgres.client.connection import LONG_TIMEOUT_SECONDS, Connection
 from crossfeed.sources.postgres.client.copy_stream import COPY_HEADER_SIZE, CopyStream
 from crossfeed.sources.postgres.client.names import quote_column_name, quote_table_name
@@ -24,6 +23,7 @@ from crossfeed.sources.postgres.schema.table_identity import lock_table
 from crossfeed.sources.postgres.values.decoding import Fields, RowDecoder, split_fields
 from crossfeed.sources.postgres.values.predicates import format_predicate
 from crossfeed.sources.postgres.values.types import FIXED_WIDTH_TYPES, ColumnType
+from crossfeed.sources.reads import CHUNK_BYTE_COUNT
 
 _SAMPLE_PAGES_PER_CHUNK = 20
 _DENSITY_SAMPLE_PAGES = 200

@@ -1,4 +1,4 @@
-"""Snapshots of keyless tables, and the logged changes that they include. `sources.base` has the protocol.
+"""Snapshots of keyless tables, and the logged changes that they include. `sources.reads` has the protocol.
 
 Commits become visible in another order than they are logged, so a change counts as included by its xid.
 """
@@ -13,7 +13,6 @@ import pyarrow as pa
 from crossfeed.model.changes import Changes, decode_changes, encode_changes
 from crossfeed.model.errors import TransientError
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, TableSnapshot
 from crossfeed.sources.postgres.client.connection import LONG_TIMEOUT_SECONDS, Connection, ConnectionPool
 from crossfeed.sources.postgres.client.transactions import Snapshot, fetch_head_lsn, fetch_snapshot
 from crossfeed.sources.postgres.reads.backfill import copy_rows
@@ -21,6 +20,7 @@ from crossfeed.sources.postgres.reads.checksums import PostgresChecksums
 from crossfeed.sources.postgres.schema.catalog import Catalog
 from crossfeed.sources.postgres.schema.table_identity import check_snapshot_files, lock_table
 from crossfeed.sources.postgres.values.decoding import RowDecoder
+from crossfeed.sources.reads import DEFAULT_CHUNK_ROW_COUNT, TableSnapshot
 from crossfeed.sources.snapshot_history import LoggedChanges
 from crossfeed.storage.encoding import compress_table, decompress_table
 from crossfeed.storage.temporary_files import open_temporary_file

@@ -15,7 +15,6 @@ from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.model.positions import Position
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import SnapshotReplay
 from crossfeed.sources.postgres.client.connection import ConnectionPool, translate_errors
 from crossfeed.sources.postgres.client.transactions import fetch_flush_lsn, fetch_head_lsn
 from crossfeed.sources.postgres.log.pgoutput import BEGIN, Messages
@@ -27,6 +26,7 @@ from crossfeed.sources.postgres.reads.keyless import SnapshotChecksums
 from crossfeed.sources.postgres.schema.catalog import fetch_catalog
 from crossfeed.sources.postgres.values.decoding import RowDecoder
 from crossfeed.sources.postgres.values.opaque_values import print_values
+from crossfeed.sources.reads import SnapshotReplay
 
 _RANGE_SIZE = 64 << 20
 _FLUSH_POLL_INTERVAL_SECONDS = 0.05

@@ -16,7 +16,6 @@ import pyarrow as pa
 from crossfeed.model.errors import TableAlteredError, TransientError
 from crossfeed.model.positions import Position
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import Page
 from crossfeed.sources.compensation import Compensation, find_key_indexes, select_comparable_keys
 from crossfeed.sources.postgres.client.connection import Connection, ConnectionPool
 from crossfeed.sources.postgres.ddl.schema_changes import CapturedSchema
@@ -27,6 +26,7 @@ from crossfeed.sources.postgres.reads.snapshot_reader import (
     SnapshotReader,
     find_keys_in_range,
 )
+from crossfeed.sources.reads import Page
 
 _MAX_CONNECTION_COUNT = 4
 _KEYS_PER_QUERY = 20_000
