@@ -15,6 +15,7 @@ from crossfeed.cluster.transport.messages import (
 )
 from crossfeed.columnar.allocators import start_releasing_free_memory
 from crossfeed.engine.warmup import compile_kernels
+from crossfeed.model.spans import record_span
 from crossfeed.storage.compaction import merge_layers
 
 
@@ -24,7 +25,8 @@ async def run_compactor(node: Node) -> None:
             return MirrorCopied(await asyncio.to_thread(copy_mirror, node.storage.objects, message))
         assert isinstance(message, MergeLayers)
         arguments = (node.storage.objects, message.layers, message.partitions, message.name_prefix)
-        return LayersMerged(await asyncio.to_thread(merge_layers, *arguments))
+        with record_span("merge layers"):
+            return LayersMerged(await asyncio.to_thread(merge_layers, *arguments))
 
     compile_kernels()
     start_releasing_free_memory()

@@ -12,6 +12,7 @@ from crossfeed.model.changes import Changes
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import DataError, UnreadableObjectError
 from crossfeed.model.positions import LogOffset
+from crossfeed.model.spans import record_span, record_wait
 from crossfeed.sources.base import Source
 from crossfeed.sources.diff import diff_keyless_table, diff_table
 from crossfeed.sources.session import SourceSession
@@ -71,9 +72,12 @@ def store_remaining_chunks(
     else:
         descriptors, _ = read_header(store, stream.get_name(0), list[bytes])
 
+    @record_span("scan chunk")
     def store_chunk(index: int) -> StoredObject:
-        chunk = session.read_chunk(table, descriptors[index])
-        write_segment(store, stream.get_name(index + 1), {table.name: Changes.from_rows(chunk.rows)})
+        with record_wait("source"):
+            chunk = session.read_chunk(table, descriptors[index])
+        with record_wait("object writes"):
+            write_segment(store, stream.get_name(index + 1), {table.name: Changes.from_rows(chunk.rows)})
         return StoredObject(stream.prefix, len(descriptors), chunk.rows.num_rows, chunk.high_offset)
 
     indexes = range(backfill.stored_chunk_count, len(descriptors))

@@ -47,6 +47,7 @@ from crossfeed.model.errors import (
 )
 from crossfeed.model.positions import LogOffset, Position
 from crossfeed.model.schema import TableSchema
+from crossfeed.model.spans import record_span
 from crossfeed.sources.base import Source
 from crossfeed.sources.log_batch import LogBatch, StateUpdate
 from crossfeed.sources.session import SessionRequest
@@ -241,6 +242,7 @@ class CaptureSession:
             record = replace(record, url_digests=compute_url_digests(self._source))
         return self._advance_backfills(release_consumed(record, views, self._shard_id), offset, views)
 
+    @record_span("store batch")
     def _store_batch(self, batch: LogBatch, segment_name: str | None, record: CaptureRecord) -> None:
         """Write the batch's objects and, at a checkpoint, the `record` that registers them."""
         started_at = time.monotonic()

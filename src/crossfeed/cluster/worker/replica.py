@@ -25,6 +25,7 @@ from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, TransientError
 from crossfeed.model.partitions import split_partitions
 from crossfeed.model.plan import Plan
+from crossfeed.model.spans import record_wait
 from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, prefetch_layers
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
@@ -160,7 +161,8 @@ class Replica:
             for name in self._tables.keys() & {*result.deltas, *result.lookups}
             for delta in [result.deltas.get(name) or Delta.from_tables([], [])]
         }
-        share, data = writer.finish_or_defer(request.max_deferred_size)
+        with record_wait("object writes"):
+            share, data = writer.finish_or_defer(request.max_deferred_size)
         pieces = [replace(p, partitions=self._dataflow.get_held_range(p.relation)) for p in share]
         done = StepDone(
             tuple(pieces),
@@ -179,7 +181,8 @@ class Replica:
     def _read_inputs(self, request: RunStep) -> dict[Channel, Changes]:
         parts = defaultdict(list)
         extents = [extent for _, extent in request.reads]
-        all_changes = self._segments.read_parts(extents)
+        with record_wait("object reads"):
+            all_changes = self._segments.read_parts(extents)
         if request.row_slice:
             all_changes = [_slice_changes(changes, *request.row_slice) for changes in all_changes]
         for (channel, _), changes in zip(request.reads, all_changes, strict=True):

@@ -1,6 +1,7 @@
 """The worker process. The event loop moves messages, and each replica computes in a thread of its own."""
 
 import asyncio
+import contextvars
 import functools
 import itertools
 import os
@@ -40,6 +41,7 @@ from crossfeed.columnar.allocators import start_releasing_free_memory
 from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.concurrency import map_concurrently
 from crossfeed.model.errors import LocalDiskError, TransientError
+from crossfeed.model.spans import record_span, record_wait
 from crossfeed.storage.layers import bundle_layers
 
 ResultT = TypeVar("ResultT")
@@ -73,7 +75,8 @@ class _HostedReplica:
     async def call(self, lock: ComputeLock, function: Callable[..., ResultT], *arguments: object) -> ResultT:
         async with lock.acquire_time_slice():
             self._call_started_at = time.monotonic()
-            result = await asyncio.wrap_future(self._executor.submit(function, *arguments))
+            future = self._executor.submit(contextvars.copy_context().run, function, *arguments)
+            result = await asyncio.wrap_future(future)
         self._busy_seconds, self._call_started_at = self.get_busy_seconds(), None
         return result
 
@@ -83,6 +86,10 @@ def _advance_step(rounds: Generator[Any, Any, StepDone], received: object) -> Re
         return rounds.send(received)
     except StopIteration as stop:
         return stop.value
+
+
+def _format_step_key(request: RunStep) -> str:
+    return f"{request.target.name}/{request.step_index}"
 
 
 def _call_at_low_priority(function: Callable[[], None]) -> None:
@@ -132,7 +139,7 @@ class _Worker:
                 arguments = (self._node.storage, self._node.config.local_directory)
                 return NodeProbed(await asyncio.to_thread(measure_delay, *arguments))
             case SynchronizeReplica():
-                with self._report_disk_errors():
+                with self._report_disk_errors(), record_span("synchronize"):
                     await self._synchronize_replica(message)
             case ReleaseReplica() if hosted := self._replicas.pop(message.replica_id, None):
                 hosted.supersede_request()
@@ -175,7 +182,8 @@ class _Worker:
         name_prefix = first.attempt.get_object_name(first.replica_id.build, suffix)
         layer, objects = bundle_layers(name_prefix, [(item.pieces, item.deferred_data) for item in results])
         store = self._node.storage.objects
-        await asyncio.to_thread(map_concurrently, lambda name: store.put(name, objects[name]), objects)
+        with record_span("write bundle", _format_step_key(first)):
+            await asyncio.to_thread(map_concurrently, lambda name: store.put(name, objects[name]), objects)
         return GroupStepDone(
             [
                 replace(item, pieces=() if index else layer, deferred_data=b"")
@@ -184,6 +192,10 @@ class _Worker:
         )
 
     async def _run_step(self, coordinator: Connection, request: RunStep) -> StepDone:
+        with record_span("step", _format_step_key(request)):
+            return await self._run_rounds(coordinator, request)
+
+    async def _run_rounds(self, coordinator: Connection, request: RunStep) -> StepDone:
         if not (hosted := self._replicas.get(request.replica_id)):
             raise TransientError("the worker does not hold the replica")
         hosted.supersede_request()
@@ -193,11 +205,14 @@ class _Worker:
         while not isinstance(output, StepDone):
             received: object
             if isinstance(output, LookupBatch):
-                received = await output.send_requests(coordinator)
+                with record_wait("lookups"):
+                    received = await output.send_requests(coordinator)
             else:
-                received = await self._exchange.run_round(request, next(round_indexes), output, peers)
+                with record_wait("other workers"):
+                    received = await self._exchange.run_round(request, next(round_indexes), output, peers)
             output = await hosted.call(self._compute_lock, _advance_step, rounds, received)
-        await self._exchange.confirm_delivery(peers)
+        with record_wait("other workers"):
+            await self._exchange.confirm_delivery(peers)
         return output
 
 

@@ -10,6 +10,7 @@ from collections import deque
 from crossfeed.cluster.runtime.node import RepeatedErrorLog
 from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, UnreadableObjectError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
+from crossfeed.model.spans import record_span
 from crossfeed.serving.store.build_reports import BuildReports, build_unserved_status, get_rank
 from crossfeed.serving.store.checkpoints import StoreCheckpoint, get_checkpoint_name
 from crossfeed.serving.store.database import QueryDatabase
@@ -68,7 +69,8 @@ class BuildFollower(BuildReports):
             self.drop_table()
         try:
             if self._replica:
-                is_caught_up = self._replica.advance_to(record) <= _MAX_CAUGHT_UP_BYTES
+                with record_span("load rows"):
+                    is_caught_up = self._replica.advance_to(record) <= _MAX_CAUGHT_UP_BYTES
             else:
                 self._load_table(record)
         except CrossfeedError as error:
@@ -110,7 +112,7 @@ class BuildFollower(BuildReports):
                 self._load_table(record)
                 self._publish_replica()
             else:
-                with self._database.query_queue.prefer_writer():
+                with record_span("apply", record.manifest.name), self._database.query_queue.prefer_writer():
                     self._replica.advance_to(record)
                     self._publish_replica()
             self.errors.set_error(None)
@@ -124,9 +126,10 @@ class BuildFollower(BuildReports):
 
     def _load_table(self, record: ViewRecord) -> None:
         self.pinned_sequence = record.manifest.sequence
-        self._replica = TableReplica(
-            self._database.buffer_pool, self._store, record, self._partitions, self.checkpoint
-        )
+        with record_span("load rows"):
+            self._replica = TableReplica(
+                self._database.buffer_pool, self._store, record, self._partitions, self.checkpoint
+            )
 
     def _publish_replica(self) -> None:
         assert self._replica is not None

@@ -10,6 +10,7 @@ import pyarrow as pa
 from crossfeed.columnar.cancellation import DeletedKeys
 from crossfeed.model.concurrency import prefetch_items
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
+from crossfeed.model.spans import record_wait
 from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.checkpoints import StoreCheckpoint
 from crossfeed.serving.store.fact_table import choose_thread_count
@@ -81,12 +82,14 @@ class TableReplica:
     def advance_to(self, record: ViewRecord) -> int:
         """Return the stored size of what was applied. ObjectNotFoundError means that it was collected."""
         fact_range = self._ranges[self.record.stored_view.fact.name]
-        _, layers = read_added_layers(self._store, record.manifest, [self.record.manifest], fact_range)
+        with record_wait("object reads"):
+            _, layers = read_added_layers(self._store, record.manifest, [self.record.manifest], fact_range)
         for layer in layers:
             pieces = (piece for piece in layer if piece.relation in self._ranges)
             self._pending += sorted(pieces, key=lambda piece: piece.kind != PieceKind.DELETED)
         self.record, pending = record, tuple(self._pending)
-        prefetched = prefetch_layers(self._store, [pending], self._ranges) if pending else {}
+        with record_wait("object reads"):
+            prefetched = prefetch_layers(self._store, [pending], self._ranges) if pending else {}
         batch, byte_count = [], 0
         for piece, table in read_pieces(self._store, pending, self._ranges, prefetched):
             batch.append((piece, table))

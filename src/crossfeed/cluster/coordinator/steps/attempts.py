@@ -29,6 +29,7 @@ from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.engine.distribution.routing import is_relaying_cheaper, list_hops
 from crossfeed.engine.mirrors.partial_mirror import get_lookup_range
 from crossfeed.engine.step import Step
+from crossfeed.model.spans import record_span
 from crossfeed.storage.layers import Layer, bundle_layers
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.records import ViewRecord
@@ -204,7 +205,8 @@ class VersionChain:
 
     async def _commit_version(self, version: _ComputedVersion, handle_commit: Callable[[], None]) -> None:
         record = version.record
-        await self.store.commit_layers(record, record.manifest, version.layers, version.objects)
+        with record_span("commit", record.manifest.name):
+            await self.store.commit_layers(record, record.manifest, version.layers, version.objects)
         for runner in self.runners:
             runner.set_head(record.manifest)
             runner.has_failed_step = True  # It may be computing the successor.
