@@ -22,6 +22,7 @@ from crossfeed.model.predicates import (
 )
 from crossfeed.model.private_database import open_private_database
 from crossfeed.model.row_errors import MAX_EXAMPLE_COUNT
+from crossfeed.model.sql_functions import has_lazy_call
 from crossfeed.model.types import get_arrow_type, get_carried_type
 
 ColumnReader = Callable[[InputColumn], pa.Array]
@@ -30,7 +31,6 @@ ColumnReader = Callable[[InputColumn], pa.Array]
 _FAILURE_MESSAGE = "an expression failed"
 # Each failure that `TRY` does not catch costs about two queries to locate.
 _MAX_UNCAUGHT_FAILURE_COUNT = 1000
-_LAZY_OPERATOR_PATTERN = re.compile(r"\b(CASE|COALESCE|IFNULL|IF|AND|OR)\b", re.IGNORECASE)
 _TRY_PATTERN = re.compile(r"\bTRY\(", re.IGNORECASE)
 
 
@@ -119,7 +119,7 @@ class ExpressionEvaluator:
         Such an argument is replaced by a cast that fails. A `TRY` would hide that, so no row is found then.
         """
         row_count = len(next(iter(is_unknown.values())))
-        if _TRY_PATTERN.search(expression.sql) or not _LAZY_OPERATOR_PATTERN.search(expression.sql):
+        if _TRY_PATTERN.search(expression.sql) or not has_lazy_call(expression.sql):
             return np.zeros(row_count, np.bool_)
         flags = {
             InputColumn(-1, str(index)): pc.if_else(is_unknown[argument], "unknown", "true")

@@ -6,6 +6,7 @@ from typing import Any
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.schema import Column
+from crossfeed.model.sql_functions import get_function_traits
 from crossfeed.model.types import quote_identifier
 from crossfeed.planner.restrictions import check_unresolved_name
 from crossfeed.planner.sandbox import Sandbox, build_empty_query
@@ -29,11 +30,6 @@ _TOTAL_OPERATORS = {
     "OPERATOR_IS_NULL",
     "OPERATOR_IS_NOT_NULL",
 }
-TOTAL_FUNCTIONS = {
-    *("lower", "upper", "trim", "ltrim", "rtrim", "length", "len", "replace", "concat", "||", "md5"),
-    *("starts_with", "ends_with", "~~", "!~~", "~~*", "!~~*"),
-}
-_PATTERN_FUNCTIONS = {"regexp_matches", "regexp_full_match"}
 _WIDENING_TYPE_PATTERN = re.compile(r"SMALLINT|INTEGER|BIGINT|DOUBLE|DECIMAL\((?!38).*\)")
 
 
@@ -135,9 +131,8 @@ class _ExpressionBinder:
         if node["class"] == "CAST":
             return bool(node["try_cast"] or node["type_expr"].get("type_name", "").upper() == "VARCHAR")
         if node["class"] == "FUNCTION":
-            name = node["function_name"].lower()
-            has_constant_pattern = name in _PATTERN_FUNCTIONS and all(map(self._is_constant, children[1:]))
-            return name in TOTAL_FUNCTIONS or has_constant_pattern
+            failure = get_function_traits(node["function_name"]).failure
+            return failure == "never" or (failure == "pattern" and all(map(self._is_constant, children[1:])))
         if node["type"].startswith("COMPARE_") or node["type"] == "OPERATOR_COALESCE":
             return self._has_total_casts(children)
         return node["type"] in _TOTAL_OPERATORS

@@ -3,6 +3,7 @@
 import re
 from dataclasses import replace
 
+from crossfeed.model.sql_functions import has_uncaught_failure
 from crossfeed.model.types import get_carried_type
 from crossfeed.planner.expressions import is_total_conversion
 from crossfeed.planner.sandbox import Sandbox
@@ -11,16 +12,6 @@ from crossfeed.planner.scalar import Scalar, cast_scalar, compose_scalar
 _SIGNED_INTEGERS = {"TINYINT", "SMALLINT", "INTEGER", "BIGINT"}
 _TEXT_PATTERN = re.compile(r"VARCHAR|JSON|BLOB")
 _PARSER_PATTERN = re.compile(r"json|->|strptime|decode|unhex|from_", re.IGNORECASE)
-# `TRY` does not catch the failures of these functions, and too many of those stop a view.
-_UNCAUGHT_FAILURE_PATTERN = re.compile(
-    r"""(timezone|make_timestamptz|time_bucket|_escape)"?\(
-    | \bstrptime"?\(.*(?-i:%Z)  # The format has the name of a time zone.
-    | \bdate_?(trunc|part|diff|sub)"?\((?!'\w+',)  # The specifier is not a literal.
-    """,
-    re.IGNORECASE | re.DOTALL | re.VERBOSE,
-)
-_GROUP_PATTERN = re.compile(r"'[^']*'|[(\[][^()\[\]']*[)\]]")  # A string, or innermost brackets.
-_DIMENSION_PATTERN = re.compile(r"\barray_length\([^()\[']*,(?! 1\))")
 # Two values of one of these types are equal exactly if their text forms are.
 _CANONICAL_TEXT_PATTERN = re.compile(
     r"VARCHAR|JSON|UUID|U?HUGEINT|BIGNUM|BIT|TIME(STAMP)?_(S|MS|NS)|ENUM\(.*\)"
@@ -61,17 +52,7 @@ def can_precompute(scalar: Scalar) -> bool:
 
 
 def may_fail_despite_try(scalar: Scalar) -> bool:
-    sql = scalar.format_sql(lambda variable: "")
-    return bool(_UNCAUGHT_FAILURE_PATTERN.search(sql)) or _has_fallible_dimension(sql.lower())
-
-
-def _has_fallible_dimension(sql: str) -> bool:
-    """Return whether `sql` calls `array_length` with a second argument other than the literal 1."""
-    while not _DIMENSION_PATTERN.search(sql):
-        sql, group_count = _GROUP_PATTERN.subn("_", sql)
-        if not group_count or "array_length(" not in sql:
-            return False
-    return True
+    return has_uncaught_failure(scalar.format_sql(lambda variable: ""))
 
 
 def _classify_key(key: Scalar) -> Scalar:

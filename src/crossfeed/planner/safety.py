@@ -15,8 +15,8 @@ from contextlib import closing
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.plan import Binding, Expression, InputColumn, Plan
 from crossfeed.model.schema import Column
+from crossfeed.model.sql_functions import get_function_traits
 from crossfeed.model.types import get_carried_type
-from crossfeed.planner.expressions import TOTAL_FUNCTIONS
 from crossfeed.planner.sandbox import Sandbox, build_empty_query
 from crossfeed.planner.syntax import Node, iterate_children, iterate_nodes
 
@@ -24,10 +24,9 @@ _UNBOUNDED = "'inf'::DOUBLE"
 # A magnitude does not tell whether a value is negative, so none is known to fit an unsigned type.
 _LIMITS = {"TINYINT": 2.0**7, "SMALLINT": 2.0**15, "INTEGER": 2.0**31, "BIGINT": 2.0**63, "HUGEINT": 2.0**127}
 _LIMITS |= {f"U{name}": 0.0 for name in _LIMITS} | {"FLOAT": 1e38, "DOUBLE": math.inf}
+_TOTAL_OPERATORS = ("operator_cast", "operator_is_null", "operator_is_not_null")
 _ROUNDING_MARGIN = 0.999
 _ROUNDING_FUNCTIONS = {"abs", "ceil", "ceiling", "floor", "round", "trunc"}
-# `TRY` catches all failures of these. It does not catch an unknown time zone, for example.
-_CAUGHT_FUNCTIONS = {*TOTAL_FUNCTIONS, *_ROUNDING_FUNCTIONS, "+", "-", "*", "/", "//", "%"}
 
 
 class _UnknownOperatorError(Exception):
@@ -100,13 +99,14 @@ class _Analysis:
             every_operand = {"class": "OPERATOR", "type": "OPERATOR_COALESCE", "children": operands}
             self._bound_casts(operands, self._find_type(every_operand))
             self._bound_compared_numbers(operands)
-        elif name in (*TOTAL_FUNCTIONS, "operator_cast", "operator_is_null", "operator_is_not_null"):
+        elif name in _TOTAL_OPERATORS or get_function_traits(name).failure == "never":
             for operand in operands:
                 self._bound_node(operand)
         elif name != "operator_try":
             return self._bound_arithmetic(name, operands, sql_type)
         elif not all(
-            item.get("function_name", "+").lower() in _CAUGHT_FUNCTIONS for item in iterate_nodes(node)
+            get_function_traits(item.get("function_name", "+")).failure in ("never", "caught")
+            for item in iterate_nodes(node)
         ):
             raise _UnknownOperatorError
         return _UNBOUNDED
