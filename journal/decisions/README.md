@@ -115,6 +115,7 @@ Each has the problem, the options, their figures and the choice.
 - [Faults on separate machines](testing/separate-machines.md)
 - [Intermittent test failures](testing/test-reliability.md)
 - [Test servers and the fault proxy](testing/test-servers.md)
+- [Where the time goes at full size](testing/where-the-time-goes.md)
 
 ## valkey
 

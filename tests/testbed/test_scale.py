@@ -54,6 +54,8 @@ def test_sharded_run_is_exact_through_a_rolling_restart(tmp_path):
     assert "0 of 15 sampled answers are wrong" in report
     assert "Failed queries: 0" in report
     assert re.search(r"\| bucket +\| 2 +\|.* PutObject", report)
+    assert re.search(r"\| worker: step +\| 3 +\|.* other workers", report)
+    assert re.search(r"\| worker: step .*\| worker-\d, \d+% ", report)
     assert all(any(path.rglob("builds/*/*")) for path in tmp_path.glob("*/bucket-*"))
 
 

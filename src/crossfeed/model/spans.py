@@ -9,7 +9,7 @@ from contextvars import ContextVar
 
 import msgspec
 
-_LINE_PATTERN = re.compile(r"crossfeed\.model\.spans.* span (\{.*\})$", re.MULTILINE)
+_LINE_PATTERN = re.compile(r"\] span (\{.*\})$", re.MULTILINE)
 _logger = logging.getLogger(__name__)
 _current_waits: ContextVar[dict[str, float]] = ContextVar("waits")
 

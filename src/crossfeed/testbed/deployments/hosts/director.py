@@ -16,6 +16,8 @@ from crossfeed.testbed.deployments.hosts.nodes import EXIT_COUNTER_NAME, Commit
 from crossfeed.testbed.deployments.hosts.oracle import ShardedOracle
 from crossfeed.testbed.deployments.hosts.report import list_hosts, list_versions
 from crossfeed.testbed.deployments.hosts.results import fetch_result
+from crossfeed.testbed.deployments.hosts.time_report import Period, format_time_report
+from crossfeed.testbed.deployments.hosts.timeline import Timeline
 from crossfeed.testbed.deployments.hosts.usage import HostUsage
 from crossfeed.testbed.load.generator import TableLoad
 from crossfeed.testbed.progress import ProgressPrinter, format_table
@@ -62,7 +64,7 @@ class Director(Deployment):
         self._scenario = context.layout.scenario
         self._members = context.layout.members
         self._printer = ProgressPrinter(interval_seconds=5)
-        self._created_at = self._load_start_time = time.time()
+        self._created_at = self._backfill_start_time = self._load_start_time = time.time()
         self._usage_by_host: dict[str, Usage] = {}
         self._oracle = ShardedOracle(context)
         self._answer_samplers: list[AnswerSampler] = []
@@ -90,7 +92,7 @@ class Director(Deployment):
         return not result.violations
 
     def run_backfill(self, run: Run) -> None:
-        self._start_phase("backfill")
+        self._backfill_start_time = self._start_phase("backfill")
         run.wait_until_served()
 
     def inject_faults(self, run: Run) -> None:
@@ -136,12 +138,28 @@ class Director(Deployment):
         logs = self._context.fetch_values(coordinators, "commits", list[Commit])
         commits = (commit for log in logs for commit in log if commit.committed_at >= self._load_start_time)
         print(f"{format_table(list_versions(commits))}\n", flush=True)
+        self._print_progress("Collecting the hosts' timelines")
+        timelines, periods = self._ask_hosts("timeline", Timeline), self._list_periods(history)
+        context.save_value("timelines", {"periods": periods, "hosts": timelines})
+        print(f"{format_time_report(self._layout, timelines, periods)}\n", flush=True)
         history.violations += [
             Violation("recovery", f"{name} exited {counts[EXIT_COUNTER_NAME]:.0f} times.")
             for usage in usage_by_host.values()
             for name, counts in usage.counts.items()
             if counts.get(EXIT_COUNTER_NAME) and self._scenario.checks != "versions"
         ]
+
+    def _list_periods(self, history: History) -> dict[str, Period]:
+        scenario, start_time = self._scenario, self._load_start_time
+        analyst_seconds = (
+            scenario.analyst_start_seconds if scenario.analyst_count else scenario.duration_seconds
+        )
+        periods = {
+            "Backfill": (self._backfill_start_time, history.backfilled_at),
+            "Load": (start_time, start_time + analyst_seconds),
+            "Load with analysts": (start_time + analyst_seconds, start_time + scenario.duration_seconds),
+        }
+        return {title: (start, end) for title, (start, end) in periods.items() if start < end}
 
     def _check_samples(self, history: History) -> Iterator[Violation]:
         """Check the sampled answers, and that nothing which the scenario plans to check is missing."""

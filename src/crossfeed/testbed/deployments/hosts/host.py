@@ -19,13 +19,13 @@ from crossfeed.testbed.deployments.hosts.nodes import NodeRunner
 from crossfeed.testbed.deployments.hosts.results import ResultServer
 from crossfeed.testbed.deployments.hosts.shard import SourceShardRunner
 from crossfeed.testbed.deployments.hosts.storage import start_bucket, start_etcd
+from crossfeed.testbed.deployments.hosts.timeline import TimelineRecorder
 from crossfeed.testbed.deployments.hosts.usage import UsageMonitor
 from crossfeed.testbed.runner.clients import create_analysts, run_in_threads
 from crossfeed.testbed.runner.history import History
 
 ResultT = TypeVar("ResultT")
 
-_SAMPLE_INTERVAL_SECONDS = 2.0
 _SAVE_INTERVAL_SECONDS = 5.0
 _EXIT_DELAY_SECONDS = 3.0  # Lets the other hosts learn of the end before the director is gone.
 
@@ -38,9 +38,9 @@ def run_host(layout: Layout, host: str, directory: Path) -> bool:
         usage = UsageMonitor(str(directory))
         context = HostContext(layout, directory, results, usage, resources)
         results.publish_function("totals", lambda _: usage.processes.read_usage(usage.proxies), None)
-        _start_thread(
-            context, lambda: usage.processes.run_sampling(threading.Event(), _SAMPLE_INTERVAL_SECONDS)
-        )
+        recorder = TimelineRecorder(directory, usage.processes)
+        results.publish_function("timeline", lambda _: recorder.read_timeline(), None)
+        _start_thread(context, recorder.run_sampling)
         context.config_path.write_text(format_config(layout, directory / "state"), encoding="utf-8")
         load_start = _start_thread(context, lambda: context.fetch_start_time("load"))
         _start_thread(context, lambda: _measure_usage(context, load_start.result()))
