@@ -31,6 +31,7 @@ class Step:
         is_relayed: Whether rows travel through one range of each group (see `routing`).
         max_join_growth: By how many tuples a join may multiply its added left side, if that is limited.
         fills: By the name of each new stage whose input 0 had rows before it.
+        inexact_mirrors: The names of the mirrors for which `is_exact` does not hold, although it is true.
     """
 
     first_row_id: int
@@ -42,6 +43,10 @@ class Step:
     is_relayed: bool = False
     max_join_growth: int | None = None
     fills: dict[str, Fill] = field(default_factory=dict)
+    inexact_mirrors: frozenset[str] = frozenset()
+
+    def is_mirror_exact(self, name: str) -> bool:
+        return self.is_exact and name not in self.inexact_mirrors
 
 
 @dataclass(frozen=True)

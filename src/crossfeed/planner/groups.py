@@ -4,7 +4,7 @@ A group is a sequence of plans in which equal names mean the same relation. So e
 of its own, and a relation exists for as long as any plan has it.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -13,26 +13,45 @@ from crossfeed.model.plan import Mirror, Plan, Stage
 from crossfeed.planner.emit import make_unique_name
 
 
-def create_group(plans: Sequence[Plan]) -> list[Plan]:
-    """Return `plans` with one mirror for each table that they read in full, and with equal stages shared."""
+def extend_group(running: Sequence[Plan], added: Sequence[Plan], name_suffix: str = "") -> list[Plan]:
+    """Return `added` with the names that they have beside `running`, whose relations stay as they are.
+
+    Equal stages are shared. So are full mirrors, and the `added` plans get one for each table whose columns
+    no running mirror has. New names contain `name_suffix`. A plan in `running` may have no stages.
+    """
+    old_mirrors = [mirror for plan in running for mirror in plan.mirrors]
     mirrors: list[Mirror] = []
-    for mirror in (mirror for plan in plans for mirror in plan.mirrors):
+    for mirror in (mirror for plan in added for mirror in plan.mirrors):
+        if _find_mirror(old_mirrors, mirror) or not _can_share_rows(mirror, mirror):
+            continue
         if other := next((item for item in mirrors if _can_share_rows(item, mirror)), None):
             columns = tuple(dict.fromkeys([*other.table.columns, *mirror.table.columns]))
             mirrors[mirrors.index(other)] = replace(other, table=replace(other.table, columns=columns))
-        elif _can_share_rows(mirror, mirror):
-            mirrors.append(replace(mirror, name=make_unique_name(mirror.name, [m.name for m in mirrors])))
-    group: list[Plan] = []
-    for plan in plans:
-        group.append(_rename_relations(plan, mirrors, group, is_running=False))
-    return group
+        else:
+            used_names = [item.name for item in (*old_mirrors, *mirrors)]
+            mirrors.append(replace(mirror, name=make_unique_name(mirror.name + name_suffix, used_names)))
+    group = list(running)
+    for plan in added:
+        group.append(_rename_relations(plan, mirrors + old_mirrors, group, bool(running), name_suffix))
+    return group[len(running) :]
+
+
+def create_group(plans: Sequence[Plan]) -> list[Plan]:
+    return extend_group([], plans)
 
 
 def add_to_group(plan: Plan, group: Sequence[Plan]) -> Plan:
-    """Return `plan` as a further member of the running `group`, whose relations stay as they are."""
-    return _rename_relations(
-        plan, [item for other in group for item in other.mirrors], group, is_running=True
-    )
+    return extend_group(group, [plan])[0]
+
+
+def list_filled_stages(plan: Plan, old_names: Collection[str]) -> list[str]:
+    """Return the stages that need a `Fill` when `plan` joins a group with the relations `old_names`."""
+    return [s.name for s in plan.join_stages if s.name not in old_names and s.inputs[0] in old_names]
+
+
+def _find_mirror(mirrors: Iterable[Mirror], needed: Mirror) -> Mirror | None:
+    columns = set(needed.table.columns)
+    return next((m for m in mirrors if _can_share_rows(m, needed) and columns <= {*m.table.columns}), None)
 
 
 def _can_share_rows(first: Mirror, second: Mirror) -> bool:
@@ -47,26 +66,24 @@ def _can_share_rows(first: Mirror, second: Mirror) -> bool:
     return is_full and has_same_types and strip_columns(first) == strip_columns(second)
 
 
-def _rename_relations(plan: Plan, mirrors: Sequence[Mirror], group: Sequence[Plan], is_running: bool) -> Plan:
+def _rename_relations(
+    plan: Plan, mirrors: Sequence[Mirror], group: Sequence[Plan], is_running: bool, name_suffix: str
+) -> Plan:
     shared_stages = {replace(stage, name=""): stage.name for other in group for stage in other.stages[:-1]}
     used_names = {item.name for item in mirrors}
     used_names.update(item.name for other in group for item in (*other.mirrors, *other.stages))
     names: dict[str, str] = {}
 
     def reserve_name(name: str) -> str:
-        used_names.add(unique_name := make_unique_name(name, used_names))
+        used_names.add(unique_name := make_unique_name(name + name_suffix, used_names))
         return unique_name
 
     def rename_inputs(stage: Stage | Operation) -> Stage | Operation:
         return replace(stage, name="", inputs=tuple(names[name] for name in stage.inputs))
 
-    def find_mirror(mirror: Mirror) -> Mirror | None:
-        columns = set(mirror.table.columns)
-        return next(
-            (m for m in mirrors if _can_share_rows(m, mirror) and columns <= {*m.table.columns}), None
-        )
-
-    own_mirrors = [find_mirror(item) or replace(item, name=reserve_name(item.name)) for item in plan.mirrors]
+    own_mirrors = [
+        _find_mirror(mirrors, item) or replace(item, name=reserve_name(item.name)) for item in plan.mirrors
+    ]
     private_names: set[str] = {plan.view.name}
     while True:
         names = {old.name: new.name for old, new in zip(plan.mirrors, own_mirrors, strict=True)}

@@ -76,7 +76,7 @@ class KeylessMirrorOperator(Operator):
         old_counts = self._count_copies(shard, digests)
         new_counts = old_counts + get_weights(rows)
         # A backfill is no true state of the table if a truncation or a gap follows its start.
-        if context.step.is_exact and (new_counts < 0).any():
+        if context.step.is_mirror_exact(self._mirror.name) and (new_counts < 0).any():
             raise DataError(f"the log of {self._mirror.table.label} deletes a row that does not exist")
         indexes, numbers = _list_ranges(np.maximum(new_counts, 0), old_counts)
         self._relation.delete_slots(self._probe_copies(shard, digests.take(indexes), numbers)[1])

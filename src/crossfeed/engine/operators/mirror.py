@@ -39,7 +39,7 @@ class MirrorOperator(Operator):
 
     def run_step(self, context: StepContext, deltas: Sequence[Delta | None]) -> OperatorRun:
         step, name = context.step, self._mirror.name
-        access = step.partial_accesses.get(name)
+        access, is_exact = step.partial_accesses.get(name), step.is_mirror_exact(name)
         channels = [channel for channel in context.inputs if channel[0] == name]
         range_deletes = [item for key in channels for item in list_range_deletes(key, context.inputs[key])]
         changes = [
@@ -56,9 +56,9 @@ class MirrorOperator(Operator):
             )
         elif owned and owned.truncated_shards:
             for shard, part in owned.split_by_shard().items():
-                self._resolver.apply_changes(shard, part, step.is_exact, context.allocate_row_ids)
+                self._resolver.apply_changes(shard, part, is_exact, context.allocate_row_ids)
         elif owned:
-            self._resolver.apply_changes(owned.shards, owned.changes, step.is_exact, context.allocate_row_ids)
+            self._resolver.apply_changes(owned.shards, owned.changes, is_exact, context.allocate_row_ids)
         cells = sample_cell_errors(self._relation, self._layout, self._layout.companion_names)
         return OperatorResult(self._relation.read_delta(), ViewErrors(cells=cells))
 
@@ -74,7 +74,7 @@ class MirrorOperator(Operator):
         self, changes: _ShardChanges, step: Step
     ) -> Generator[list[Delivery], Received, _ShardChanges]:
         """Send updates of primary keys to the owner of the old key, which fills in the unchanged columns."""
-        moves, others = [], []
+        moves, others, is_exact = [], [], step.is_mirror_exact(self._mirror.name)
         for shard, part in changes:
             is_move = part.operations == Operation.MOVE
             if is_move.any():
@@ -83,7 +83,7 @@ class MirrorOperator(Operator):
             others.append((shard, Changes(rest.rows, rest.operations, rest.unchanged, None, rest.truncate)))
         if owned := (yield from self._exchange_changes(moves, by_old_key=True)):
             for shard, part in owned.split_by_shard().items():
-                others.append((shard, self._resolver.complete_moves(shard, part, step.is_exact)))
+                others.append((shard, self._resolver.complete_moves(shard, part, is_exact)))
         return others
 
     def _exchange_changes(
