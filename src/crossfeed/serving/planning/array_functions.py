@@ -45,6 +45,8 @@ def cast_values(values: pa.Array, arrow_type: pa.DataType) -> pa.Array:
         require(texts is not None and values.type.scale < values.type.precision)  # DuckDB omits the zero.
         return texts
     require(is_exact_number(arrow_type))
+    if (scale := getattr(arrow_type, "scale", 0)) > values.type.scale:
+        values = values.cast(pa.decimal256(76, scale))  # In 128 bits, Arrow can miss an overflow.
     return values.cast(arrow_type)
 
 

@@ -13,7 +13,7 @@ from dataclasses import replace
 from crossfeed.serving.planning.plan import AggregateCall, SortValue
 from crossfeed.serving.scan.requests import Operator, Value
 from crossfeed.serving.sql.analysis import catalog, tree
-from crossfeed.serving.sql.analysis.traversal import build_conjunction
+from crossfeed.serving.sql.analysis.traversal import build_conjunction, split_conjunction
 from crossfeed.serving.sql.emitter import operations
 from crossfeed.serving.sql.emitter.context import TranslationContext
 from crossfeed.serving.sql.emitter.queries import QueryEmitter
@@ -45,11 +45,18 @@ class NodeEmitter(QueryEmitter):
     def lower_conditions(
         self, conditions: Sequence[tree.Scalar], table: tree.TableSource
     ) -> tuple[Value, ...]:
-        """Lower them as one conjunction, in which a constant can guard the later ones."""
-        if not (condition := build_conjunction(conditions)):
+        """Lower the clauses `conditions` as one conjunction, in which a constant can guard later parts."""
+        parts = [part for clause in conditions for part in split_conjunction(clause)]
+        if not (condition := build_conjunction(parts)):
             return ()
         with self._read_scanned_rows(table), nodes.activate_table(self.nodes):
-            return (self.nodes.build_value(self._emit_condition(condition), table.alias),)
+            sql = self._emit_condition(condition)
+            for clause in conditions:
+                if split_conjunction(clause)[0] not in self._emitted_values:
+                    self._emit_condition(
+                        clause
+                    )  # PostgreSQL folds the constants of each clause, and may fail.
+            return (self.nodes.build_value(sql, table.alias),)
 
     @contextmanager
     def _read_scanned_rows(self, *tables: tree.TableSource) -> Iterator[None]:

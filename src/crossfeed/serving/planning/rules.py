@@ -27,6 +27,7 @@ from crossfeed.serving.sql.emitter.short_circuits import can_fail
 from crossfeed.serving.sql.values.comparison import is_float_array
 
 _MAX_INLINED_NODE_COUNT = 5_000  # Each use copies a subquery's output, so nesting multiplies the copies.
+_MAX_MERGED_DEPTH = 8  # Templates repeat their operands, so the SQL can double at each level of calls.
 _OR = tree.OperationKind.OR
 # By the side of a join: the kinds that never pad its rows with NULLs, and those in which a row of it has no
 # effect unless it has a match.
@@ -135,7 +136,10 @@ class RuleSet:
         def replace_part(part: Any) -> Any:
             if isinstance(part, tree.Cte) and isinstance(part.query, tree.Select):
                 query = _merge_subqueries(self._push_conditions(_merge_subqueries(part.query)))
-                if (table := _find_projected_view(query)) and not list_subqueries(table.conditions):
+                # PostgreSQL folds the constant outputs of a materialized CTE by themselves, read or not.
+                is_barrier = part.is_materialized and not all(map(find_input_aliases, query.outputs))
+                table = None if is_barrier else _find_projected_view(query)
+                if table and not list_subqueries(table.conditions):
                     projections[part.name] = query
             elif isinstance(part, tree.CteSource) and part.name in projections:
                 return tree.QuerySource(
@@ -177,7 +181,7 @@ class RuleSet:
             return source._replace(left=sides[0], right=sides[1]), conditions
         if not isinstance(source, tree.TableSource) or source.conditions is None:
             return source, conditions
-        pushed, remaining = list(source.conditions), []
+        pushed, remaining = [], []
         for condition in conditions:
             aliases = find_input_aliases(condition, allows_subqueries=True)
             if aliases == {source.alias} and all(map(self._is_evaluable, list_subqueries(condition))):
@@ -190,7 +194,8 @@ class RuleSet:
                 else _find_implied_condition(condition, source.alias)
             )
             pushed += _copy_nodes([implied] if implied else [])
-        return source._replace(conditions=tuple(pushed)), remaining
+        clause = build_conjunction(pushed)
+        return source._replace(conditions=source.conditions + ((clause,) if clause else ())), remaining
 
     def _is_evaluable(self, subquery: tree.Subquery) -> bool:
         """Return whether a step can turn `subquery` into a constant, or into a list of keys."""
@@ -244,6 +249,8 @@ def _merge_subqueries(select: tree.Select) -> tree.Select:
         ]
         if source.alias in select.numbered_aliases or tree.ROW_NUMBER_INDEX in indexes:
             continue
+        if _is_nested_too_deeply(select.outputs, source.alias, source.query.outputs):
+            continue
         outputs = [source.query.outputs[index] for index in indexes]
         # On a row that an outer join pads with NULLs, only a column is known to be NULL.
         is_valid = is_preserved or all(isinstance(output, tree.ColumnReference) for output in outputs)
@@ -260,6 +267,24 @@ def _merge_subqueries(select: tree.Select) -> tree.Select:
         )
 
     return copy_tree(select, replace_part) if merged else select
+
+
+def _is_nested_too_deeply(outputs: Sequence[tree.Scalar], alias: str, columns: Sequence[tree.Scalar]) -> bool:
+    """Return whether `columns`, in place of those of the source `alias`, add too many levels to a call."""
+
+    def measure_depth(node: tree.Scalar, is_merged: bool) -> int:
+        if is_merged and isinstance(node, tree.ColumnReference) and node.alias == alias:
+            return measure_depth(columns[node.index], False)
+        if not isinstance(node, tree.Application):
+            return 0
+        parts = (*node.arguments, node.body) if isinstance(node, tree.Binding) else node.arguments
+        return 1 + max((measure_depth(part, is_merged) for part in parts), default=0)
+
+    return any(
+        measure_depth(output, True) > max(_MAX_MERGED_DEPTH, measure_depth(output, False))
+        for output in outputs
+        if isinstance(output, tree.Application)
+    )
 
 
 def _group_distinct_rows(select: tree.Select) -> tree.Select:
@@ -322,9 +347,9 @@ def _factor_condition(condition: tree.Scalar | None) -> tree.Scalar | None:
         if len(branches) == 1:
             factors.append(conjunct)
             continue
-        common = {describe_tree(part): part for part in branches[0] if _is_safe_to_move(part)}
+        common = {describe_tree(part): part for part in _list_movable_parts(branches[0])}
         for branch in branches[1:]:
-            descriptions = set(map(describe_tree, branch)) if common else ()
+            descriptions = set(map(describe_tree, _list_movable_parts(branch))) if common else ()
             common = {key: part for key, part in common.items() if key in descriptions}
         if not common:
             factors.append(conjunct)
@@ -344,20 +369,28 @@ def _find_implied_condition(condition: tree.Scalar, alias: str) -> tree.Scalar |
     """Return `a OR c` for `(a AND b) OR (c AND d)`, if only `a` and `c` read just the source `alias`."""
     branches = [
         build_conjunction(
-            [
-                part
-                for part in split_conjunction(branch)
-                if find_input_aliases(part) == {alias} and not can_fail(part)
-            ]
+            [part for part in _list_movable_parts(split_conjunction(branch)) if is_row_function(part, alias)]
         )
         for branch in split_conjunction(condition, _OR)
     ]
     return build_conjunction(list(filter(None, branches)), _OR) if all(branches) else None
 
 
-def _is_safe_to_move(node: tree.Scalar) -> bool:
-    """Return whether `node` reads a column, and cannot fail on a row that an earlier operand excludes."""
-    return bool(find_input_aliases(node)) and not can_fail(node)
+def _list_movable_parts(conjuncts: Sequence[tree.Scalar]) -> Iterator[tree.Scalar]:
+    """Yield the `conjuncts` that read a column, and that cannot fail without the earlier ones."""
+    follows_constant = False
+    for part in conjuncts:
+        aliases = find_input_aliases(part)
+        # In `$1 <> 0 AND a > 100 / $1`, the division is folded only if the first constant is not false.
+        if aliases and not can_fail(part) and not (follows_constant and _has_folded_call(part)):
+            yield part
+        follows_constant |= aliases == set()
+
+
+def _has_folded_call(node: tree.Scalar) -> bool:
+    return any(
+        isinstance(part, tree.Application) and find_input_aliases(part) == set() for part in walk_tree(node)
+    )
 
 
 def _copy_nodes(root: Any) -> Any:

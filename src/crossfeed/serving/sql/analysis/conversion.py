@@ -16,6 +16,7 @@ from crossfeed.serving.sql.values.expression import raise_unsupported
 from crossfeed.serving.wire.pg_types import PgType
 
 _RELATION, _SUBQUERY, _JOIN, _FUNCTION, _VALUES, _CTE, _GROUP = "0", "1", "2", "3", "5", "6", "9"
+_IS_MATERIALIZED = {"1": True, "2": False}  # By the values of CTEMaterialize, other than the default.
 _JOIN_KINDS = ("INNER", "LEFT", "FULL", "RIGHT")
 _SET_OPERATORS = {"1": "UNION", "2": "INTERSECT", "3": "EXCEPT"}
 _SUBQUERY_KINDS = {"0": "EXISTS", "1": "ALL", "2": "ANY", "3": "ROW", "4": "SCALAR", "6": "ARRAY"}
@@ -162,9 +163,9 @@ class _QueryConverter(ScalarConverter):
         ctes = []
         for name, entry in zip(scope.cte_names.values(), entries, strict=True):
             if entry["cterefcount"] != "0":
-                ctes.append(
-                    tree.Cte(name, self.convert_query(entry["ctequery"]), entry["cterecursive"] == "true")
-                )
+                query = self.convert_query(entry["ctequery"])
+                is_materialized = _IS_MATERIALIZED.get(entry["ctematerialized"], entry["cterefcount"] != "1")
+                ctes.append(tree.Cte(name, query, entry["cterecursive"] == "true", is_materialized))
                 self._input_order.add_cte(ctes[-1])
         return ctes
 

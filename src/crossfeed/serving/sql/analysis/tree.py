@@ -188,7 +188,10 @@ class Subquery(Scalar):
 
 
 class TableSource(NamedTuple):
-    """`planning.rules` set `conditions` for a view, whose scan applies them. They read no other source."""
+    """`planning.rules` set `conditions` for a view, whose scan applies them. They read no other source.
+
+    Each is the conjunction of the parts of one clause.
+    """
 
     alias: str
     oid: int
@@ -230,11 +233,12 @@ Source = TableSource | QuerySource | CteSource | ValuesSource | FunctionSource |
 
 
 class Cte(NamedTuple):
-    """`name` is unique in the statement, as aliases are."""
+    """`name` is unique in the statement, as aliases are. `is_materialized` is PostgreSQL's decision."""
 
     name: str
     query: Query
     is_recursive: bool
+    is_materialized: bool
 
 
 @dataclass(eq=False, kw_only=True)
