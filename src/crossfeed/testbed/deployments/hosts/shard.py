@@ -41,7 +41,7 @@ from crossfeed.testbed.servers.ports import get_bind_host
 
 # A small host also holds the shard's load generator, capture and oracle.
 _CACHE_DIVISOR = 4
-_MONGO_CACHE_GIGABYTES = "1.5"
+_STORE_SETTINGS = {"erp": {"max_wal_size": "512MB"}, "tms": {"wiredTigerCacheSizeGB": "1.25"}}
 
 
 def encode_table(table: pa.Table) -> bytes:
@@ -118,8 +118,7 @@ class SourceShardRunner:
             return get_source_url(member)
         cache_divisor = _CACHE_DIVISOR * len(self._members[member.role])
         server = build_server(member.role, self._directory, self._scenario.size, cache_divisor)
-        if self._table is SHIPMENTS:
-            server.settings["wiredTigerCacheSizeGB"] = _MONGO_CACHE_GIGABYTES
+        server.settings.update(_STORE_SETTINGS.get(member.role, {}))
         self._start_server(server)
         return create_erp_database(server) if member.role == "erp" else server.url
 
