@@ -8,16 +8,16 @@ from tests.serving.gateway import DUCKDB_OPTIONS, FREIGHT_SQL, Gateway, load_vie
 
 @pytest.fixture
 def gateway(tmp_path):
-    """A gateway that a test may change, with the view `freight`, in DuckDB's dialect."""
-    with Gateway(tmp_path / "cache", dialect="duckdb") as gateway:
+    """A gateway that a test may change, with the view `freight`."""
+    with Gateway(tmp_path / "cache") as gateway:
         load_view(gateway.database, "freight", FREIGHT_SQL)
         yield gateway
 
 
 @pytest.fixture
-def postgres_gateway(tmp_path):
-    """Like `gateway`, in the default dialect."""
-    with Gateway(tmp_path / "cache") as gateway:
+def duckdb_gateway(tmp_path):
+    """Like `gateway`, in DuckDB's dialect."""
+    with Gateway(tmp_path / "cache", dialect="duckdb") as gateway:
         load_view(gateway.database, "freight", FREIGHT_SQL)
         yield gateway
 

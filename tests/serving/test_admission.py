@@ -93,9 +93,9 @@ def test_eight_endless_queries_do_not_hold_up_others(gateway):
             assert other.execute("SELECT count(random()) FROM freight").fetchone()[0] == 1000
 
 
-def test_long_query_gets_no_priority_at_which_it_would_hold_the_gil_for_long(gateway):
+def test_long_query_gets_no_priority_at_which_it_would_hold_the_gil_for_long(duckdb_gateway):
     earlier_threads = set(threading.enumerate())
-    with gateway.connect() as connection:
+    with duckdb_gateway.connect() as connection:
         nicenesses = []
         connection.pgconn.send_query(b"SELECT pg_sleep(3), count(*) FROM freight")
         while connection.pgconn.is_busy():
@@ -128,7 +128,7 @@ def test_queued_query_of_another_user_is_not_waited_for():
             is_admitted.set()
 
 
-def test_large_queries_of_one_user_are_translated_one_at_a_time(postgres_gateway, monkeypatch):
+def test_large_queries_of_one_user_are_translated_one_at_a_time(gateway, monkeypatch):
     plan_query, running, running_counts = compiler.plan_query, [], []
 
     def translate_slowly(*arguments):
@@ -139,7 +139,7 @@ def test_large_queries_of_one_user_are_translated_one_at_a_time(postgres_gateway
         return plan_query(*arguments)
 
     def count_orders(first_id):
-        with postgres_gateway.connect() as connection:
+        with gateway.connect() as connection:
             ids = ",".join(map(str, range(first_id, 1500)))
             return connection.execute(f"SELECT count(*) FROM freight WHERE order_id IN ({ids})").fetchone()[0]
 
@@ -208,9 +208,9 @@ def test_cached_result_follows_the_parameters_and_their_types(connect):
         assert (actual, type(actual)) == (value, type(value))
 
 
-def test_timeout_stops_the_evaluation_of_a_scan_expression(gateway):
-    load_view(gateway.database, "numbers", "FROM range(1500000) t(i)")
-    with gateway.connect() as connection:
+def test_timeout_stops_the_evaluation_of_a_scan_expression(duckdb_gateway):
+    load_view(duckdb_gateway.database, "numbers", "FROM range(1500000) t(i)")
+    with duckdb_gateway.connect() as connection:
         connection.execute("SET statement_timeout = 300")
         # Without an interrupt, this outlasts the test's timeout.
         with pytest.raises(psycopg.errors.QueryCanceled):

@@ -241,11 +241,11 @@ def test_query_is_never_answered_from_the_empty_tables(connection, sql, sqlstate
     assert raised.value.sqlstate == sqlstate
 
 
-def test_transaction_keeps_the_columns_of_its_snapshot(postgres_gateway):
-    with postgres_gateway.connect(autocommit=False) as pinned, postgres_gateway.connect() as other:
+def test_transaction_keeps_the_columns_of_its_snapshot(gateway):
+    with gateway.connect(autocommit=False) as pinned, gateway.connect() as other:
         assert fetch_value(pinned, "SELECT max(amount) FROM freight") == Decimal("1248.75")
-        load_view(postgres_gateway.database, "freight", "SELECT 'a' AS amount, 7 AS order_id", version=2)
-        load_view(postgres_gateway.database, "added", "SELECT 1 AS a")
+        load_view(gateway.database, "freight", "SELECT 'a' AS amount, 7 AS order_id", version=2)
+        load_view(gateway.database, "added", "SELECT 1 AS a")
         oid = fetch_value(other, "SELECT 'added'::regclass::oid")
 
         def run_queries(connection):
@@ -258,25 +258,25 @@ def test_transaction_keeps_the_columns_of_its_snapshot(postgres_gateway):
         assert fetch_value(other, "SELECT 'added'::regclass::oid") == oid
 
 
-def test_columns_keep_their_source_types(postgres_gateway):
+def test_columns_keep_their_source_types(gateway):
     _, rows = compute_view_rows("VALUES ('Spring', 'low', '19.90'), ('FALL', 'high', '0.125')")
-    with postgres_gateway.connect() as connection:
+    with gateway.connect() as connection:
         for labels in [("low", "high"), ("low", "medium", "high")]:
             types = [SourceType("citext"), SourceType("enum", "priority", labels), SourceType("numeric")]
             columns = [
                 Column(name, "VARCHAR", source_type) for name, source_type in zip("abc", types, strict=True)
             ]
-            replace_view(postgres_gateway.database, build_status("typed"), columns, 2, [rows])
+            replace_view(gateway.database, build_status("typed"), columns, 2, [rows])
             sql = "SELECT count(*) FILTER (WHERE a = 'SPRING'), max(b)::text, sum(c) FROM typed"
             assert connection.execute(sql, binary=True).fetchone() == (1, "high", Decimal("20.025"))
             assert fetch_value(connection, "SELECT enum_range(NULL::priority)::text[]") == list(labels)
 
 
-def test_names_that_postgres_reserves_or_truncates(postgres_gateway):
-    load_view(postgres_gateway.database, "boxes", "SELECT 1 AS xmin, 3 AS xmax")
-    load_view(postgres_gateway.database, "colliding", f"SELECT 1 AS {'a' * 63}1, 2 AS {'a' * 63}2")
-    load_view(postgres_gateway.database, "Mixed", "SELECT 1 AS a")
-    with postgres_gateway.connect() as connection:
+def test_names_that_postgres_reserves_or_truncates(gateway):
+    load_view(gateway.database, "boxes", "SELECT 1 AS xmin, 3 AS xmax")
+    load_view(gateway.database, "colliding", f"SELECT 1 AS {'a' * 63}1, 2 AS {'a' * 63}2")
+    load_view(gateway.database, "Mixed", "SELECT 1 AS a")
+    with gateway.connect() as connection:
         assert fetch_value(connection, "SELECT xmax - xmin FROM boxes") == 2
         with pytest.raises(errors.UndefinedTable, match='write "Mixed"'):
             connection.execute("TABLE Mixed")
@@ -308,10 +308,10 @@ def test_function_results_beyond_the_size_limit_are_refused(connection, argument
         connection.execute(f"SELECT max(length(repeat({argument}, 60000))) FROM freight")
 
 
-def test_sum_of_doubles_that_overflows_is_an_error(postgres_gateway):
+def test_sum_of_doubles_that_overflows_is_an_error(gateway):
     sql = "SELECT range::DOUBLE AS small, range * 1e200 AS large, 1e308 - range * 1e300 AS huge"
-    load_view(postgres_gateway.database, "numbers", f"{sql} FROM range(9000)")
-    with postgres_gateway.connect() as connection:
+    load_view(gateway.database, "numbers", f"{sql} FROM range(9000)")
+    with gateway.connect() as connection:
         for call in ("sum(huge)", "avg(large)", "sum(huge) OVER ()"):
             with pytest.raises(errors.NumericValueOutOfRange):
                 connection.execute(f"SELECT {call} FROM numbers")
@@ -320,17 +320,17 @@ def test_sum_of_doubles_that_overflows_is_an_error(postgres_gateway):
         assert "by the kernel" in scan
 
 
-def test_null_is_not_in_an_empty_subquery(postgres_gateway):
-    load_view(postgres_gateway.database, "numbers", "SELECT nullif(range, 0) AS number FROM range(9000)")
+def test_null_is_not_in_an_empty_subquery(gateway):
+    load_view(gateway.database, "numbers", "SELECT nullif(range, 0) AS number FROM range(9000)")
     sql = "SELECT count(*) FROM numbers WHERE number NOT IN (SELECT number FROM numbers WHERE number < 0)"
-    with postgres_gateway.connect() as connection:
+    with gateway.connect() as connection:
         assert fetch_value(connection, sql) == 9000
 
 
-def test_view_that_no_scan_replaces_is_an_error(postgres_gateway):
-    load_view(postgres_gateway.database, "numbers", "FROM range(3)")
+def test_view_that_no_scan_replaces_is_an_error(gateway):
+    load_view(gateway.database, "numbers", "FROM range(3)")
     with pytest.raises(duckdb.Error, match="this use of a view"):
-        postgres_gateway.database.open_cursor().execute("SELECT count(*) FROM numbers").fetchall()
+        gateway.database.open_cursor().execute("SELECT count(*) FROM numbers").fetchall()
 
 
 def test_aggregates_that_differ_in_the_sign_of_a_zero_stay_apart(connection):

@@ -85,16 +85,16 @@ def test_cursor_is_unusable_after_a_fetch_that_was_canceled_between_chunks(conne
     connection.execute("CLOSE held")
 
 
-def test_statements_survive_a_new_enum_value(postgres_gateway):
+def test_statements_survive_a_new_enum_value(gateway):
     def load_labels(view_name, *labels):
         column = Column("status", "VARCHAR", source_type=SourceType("enum", "order_status", labels))
         _, rows = compute_view_rows("SELECT 'open'")
-        replace_view(postgres_gateway.database, build_status(view_name), [column], 2, [rows])
+        replace_view(gateway.database, build_status(view_name), [column], 2, [rows])
 
     async def check_statements():
         for name in ("first", "second"):
             load_labels(name, "open")
-        connection = await asyncpg.connect(postgres_gateway.url)
+        connection = await asyncpg.connect(gateway.url)
         await connection.execute("PREPARE counted AS SELECT count(*) FROM first WHERE status = $1")
         scalar, array = [
             await connection.prepare(f"SELECT status FROM first WHERE status = {operand}")
@@ -111,9 +111,9 @@ def test_statements_survive_a_new_enum_value(postgres_gateway):
     assert asyncio.run(check_statements()) == ["open", "open"]
 
 
-def test_portal_name_that_contains_an_earlier_parameter_value_is_no_change(gateway):
+def test_portal_name_that_contains_an_earlier_parameter_value_is_no_change(duckdb_gateway):
     async def fetch_second_response():
-        reader, writer = await asyncio.open_connection("127.0.0.1", gateway.port)
+        reader, writer = await asyncio.open_connection("127.0.0.1", duckdb_gateway.port)
 
         async def exchange_messages(*messages):
             writer.writelines(kind + (len(body) + 4).to_bytes(4) + body for kind, body in messages)

@@ -51,8 +51,8 @@ def build_view():
 
 
 @pytest.mark.parametrize("key_sql", ["i // 2", f"i * 7919 % {ROW_COUNT // 2}"], ids=["ordered", "shuffled"])
-def test_lookup_returns_the_flat_rows_of_each_version(postgres_gateway, monkeypatch, key_sql):
-    database, programs, read_cells = postgres_gateway.database, [], KeyProgram.read_cells
+def test_lookup_returns_the_flat_rows_of_each_version(gateway, monkeypatch, key_sql):
+    database, programs, read_cells = gateway.database, [], KeyProgram.read_cells
 
     def record_program(program, *arguments):
         programs.append(weakref.ref(program))
@@ -70,7 +70,7 @@ def test_lookup_returns_the_flat_rows_of_each_version(postgres_gateway, monkeypa
         ("fact", "false", f"SELECT {ROW_COUNT} + i, 7, 1, 'many', i FROM range(40) t(i)"),
         ("tiers", "false", "SELECT 100, 1, 'second match'"),
     ]
-    with postgres_gateway.connect() as connection:
+    with gateway.connect() as connection:
         for version, change in enumerate(changes, 1):
             table.change_rows(*change)
             database.publish_version(build_status("orders", version), table.version)

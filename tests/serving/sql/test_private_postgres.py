@@ -36,10 +36,10 @@ def has_ended(process):
 
 
 @pytest.mark.parametrize("is_postmaster", [True, False])
-def test_queries_continue_after_a_crash(postgres_gateway, is_postmaster):
-    with postgres_gateway.connect(autocommit=False) as connection:
+def test_queries_continue_after_a_crash(gateway, is_postmaster):
+    with gateway.connect(autocommit=False) as connection:
         assert fetch_count(connection) == 1000
-        postmaster = get_postmaster(postgres_gateway.database.cache_directory / "postgres")
+        postmaster = get_postmaster(gateway.database.cache_directory / "postgres")
         processes = [postmaster, *postmaster.children()]
         processes[0 if is_postmaster else -1].kill()
         assert connection.execute("SELECT max(order_id) FROM freight").fetchone() == (999,)
@@ -149,10 +149,10 @@ def test_description_that_waits_for_a_lock_lets_other_threads_run(tmp_path, monk
 
 
 @pytest.mark.parametrize("damage", ["flip", "truncate", "delete"])
-def test_damaged_catalog_changes_no_answer(postgres_gateway, damage, caplog, monkeypatch):
+def test_damaged_catalog_changes_no_answer(gateway, damage, caplog, monkeypatch):
     monkeypatch.setattr("crossfeed.serving.sql.postgres.server._FILE_CHECK_INTERVAL_SECONDS", 0)
-    postgres_gateway.connect().close()  # The server has started.
-    directory = postgres_gateway.database.cache_directory / "postgres"
+    gateway.connect().close()  # The server has started.
+    directory = gateway.database.cache_directory / "postgres"
     [path] = directory.glob("base/*/2617")  # pg_operator
     if damage == "delete":
         shutil.rmtree(directory / "base")
@@ -160,7 +160,7 @@ def test_damaged_catalog_changes_no_answer(postgres_gateway, damage, caplog, mon
         os.truncate(path, 8192)
     else:
         flip_operator_names(directory)
-    with postgres_gateway.connect() as connection:
+    with gateway.connect() as connection:
         assert connection.execute("SELECT count(*) FROM freight WHERE order_id > 899").fetchone() == (100,)
     assert ("discarding the data directory" in caplog.text) == (damage != "flip")  # No page is read again.
 
@@ -203,13 +203,13 @@ def test_damaged_page_is_never_used(tmp_path, monkeypatch, damage_directory, is_
 
 
 @pytest.mark.parametrize("pattern", ["base/*/[0-9]*", "global/[0-9]*", "pg_xact/*", "**/pg_internal.init"])
-def test_zeroed_files_change_no_definition_of_a_view(postgres_gateway, pattern):
+def test_zeroed_files_change_no_definition_of_a_view(gateway, pattern):
     sql = (
         "SELECT attname FROM pg_attribute WHERE attrelid::int + 0 = 'freight'::regclass::int ORDER BY attnum"
     )
-    with postgres_gateway.connect() as connection:
+    with gateway.connect() as connection:
         assert fetch_count(connection) == 1000
-        [server] = postgres_gateway.context.analyzers.list_servers()
+        [server] = gateway.context.analyzers.list_servers()
         with server.connect_as_owner() as owner:
             owner.run_script("CHECKPOINT")
         for path in server.directory.glob(pattern):
@@ -235,13 +235,13 @@ def test_damaged_relation_cache_file_is_never_used(tmp_path):
         server.stop()
 
 
-def test_catalog_that_outgrows_the_shared_buffers_is_created_again(postgres_gateway, monkeypatch):
+def test_catalog_that_outgrows_the_shared_buffers_is_created_again(gateway, monkeypatch):
     monkeypatch.setattr("crossfeed.serving.sql.postgres.analyzer._MAX_CATALOG_BYTES", 0)
-    with postgres_gateway.connect() as connection:
+    with gateway.connect() as connection:
         assert fetch_count(connection) == 1000
-        load_view(postgres_gateway.database, "other", "SELECT 7 AS id")
+        load_view(gateway.database, "other", "SELECT 7 AS id")
         assert connection.execute("TABLE other").fetchall() == [(7,)]
-    assert [server.start_count for server in postgres_gateway.context.analyzers.list_servers()] == [2]
+    assert [server.start_count for server in gateway.context.analyzers.list_servers()] == [2]
 
 
 def test_server_runs_in_memory_while_the_disk_is_full(tmp_path, monkeypatch):
@@ -259,14 +259,14 @@ def test_server_runs_in_memory_while_the_disk_is_full(tmp_path, monkeypatch):
     assert not memory_directory.exists()
 
 
-def test_cancellation_interrupts_a_function_of_a_view(postgres_gateway):
+def test_cancellation_interrupts_a_function_of_a_view(gateway):
     def list_backends(condition="true"):
-        with postgres_gateway.database._fallback_server.connect_as_owner() as owner:
+        with gateway.database._fallback_server.connect_as_owner() as owner:
             return owner.fetch_rows(
                 f"SELECT pid FROM pg_stat_activity WHERE usename ~ 'fallback' AND {condition}"
             )
 
-    with postgres_gateway.connect() as connection, ThreadPoolExecutor() as pool:
+    with gateway.connect() as connection, ThreadPoolExecutor() as pool:
         query = pool.submit(
             connection.execute, "SELECT sum(length(factorial(25000 + order_id)::text)) FROM freight"
         )

@@ -134,7 +134,7 @@ def test_concurrent_readers_see_rows_and_positions_of_one_rising_version(gateway
         with gateway.connect(autocommit=False) as connection:
             reads = [
                 lambda: fetch_version(connection, "counter"),
-                lambda: connection.execute("FROM counter").fetchone()[0],
+                lambda: connection.execute("SELECT * FROM counter").fetchone()[0],
             ]
             while not is_finished.is_set():
                 earlier_version = max(returned_versions)
@@ -176,7 +176,7 @@ def test_random_deltas_match_a_dictionary(gateway):
             batches = [build_rows([first], [second], [value]) for (first, second), value in inserted.items()]
             keys = build_keys([key[0] for key in deleted], [key[1] for key in deleted])
             apply_delta(gateway.database, build_status("numbers", version), keys, batches)
-            assert sorted(value for (value,) in connection.execute("FROM numbers")) == sorted(
+            assert sorted(value for (value,) in connection.execute("SELECT * FROM numbers")) == sorted(
                 expected.values()
             )
 

@@ -113,7 +113,7 @@ def follow(gateway, storage, is_only_gateway, scenario):
 
 def fetch_rows(gateway, name):
     with gateway.connect() as connection:
-        return connection.execute(f"FROM {name}").fetchall()
+        return connection.execute(f'SELECT * FROM "{name}"').fetchall()
 
 
 @pytest.mark.parametrize("is_only_gateway", [True, False])
@@ -485,9 +485,9 @@ def test_slow_update_of_a_view_fails_no_query_of_another(
             versions = dict(connection.execute("SELECT view_name, version FROM crossfeed.views"))
             assert (versions["a"], versions["b"]) == (None, 1)
             connection.commit()
-            assert connection.execute("FROM b").fetchall() == [([1],)]
+            assert connection.execute("SELECT * FROM b").fetchall() == [([1],)]
             with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="not served yet"):
-                connection.execute("FROM a")
+                connection.execute("SELECT * FROM a")
 
     set_follower_limits(monkeypatch, timeout_seconds, poll_count)
     run_during_slow_update(gateway, storage, monkeypatch, check_queries)
@@ -499,11 +499,11 @@ def test_transaction_reads_a_view_that_catches_up_after_its_first_query(gateway,
 
     def check_queries(resumed, scopes):
         with gateway.connect(autocommit=False) as connection:
-            connection.execute("FROM b")
+            connection.execute("SELECT * FROM b")
             resumed.set()
             wait_until(lambda: gateway.database.get_latest_views()["a"].status.version == 2)
             with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
-                rows.extend(connection.execute("FROM a"))
+                rows.extend(connection.execute("SELECT * FROM a"))
 
     set_follower_limits(monkeypatch, 3600, 1)
     run_during_slow_update(gateway, storage, monkeypatch, check_queries)
@@ -513,11 +513,11 @@ def test_transaction_reads_a_view_that_catches_up_after_its_first_query(gateway,
 def test_single_statement_waits_only_for_its_own_views(gateway, storage, monkeypatch):
     def check_queries(resumed, scopes):
         with gateway.connect() as connection:
-            assert connection.execute("FROM b").fetchall() == [([1],)]
-            assert connection.execute("FROM b LIMIT %s", [1]).fetchall() == [([1],)]
+            assert connection.execute("SELECT * FROM b").fetchall() == [([1],)]
+            assert connection.execute("SELECT * FROM b LIMIT %s", [1]).fetchall() == [([1],)]
             set_follower_limits(monkeypatch, 0.1, 1)
             with pytest.raises(psycopg.errors.CannotConnectNow):
-                connection.execute("FROM a, b")
+                connection.execute("SELECT * FROM a, b")
 
     set_follower_limits(monkeypatch, 3600, 10**6)
     run_during_slow_update(gateway, storage, monkeypatch, check_queries)
@@ -530,11 +530,11 @@ def test_transaction_waits_for_a_view_that_is_slightly_behind(
     def read_both_views():
         with gateway.connect() as connection:
             if transaction_kind == "script":
-                (cursor := connection.execute("FROM b; FROM a")).nextset()
+                (cursor := connection.execute("SELECT * FROM b; SELECT * FROM a")).nextset()
             else:
                 with getattr(connection, transaction_kind)():
-                    connection.execute("FROM b")
-                    cursor = connection.execute("FROM a")
+                    connection.execute("SELECT * FROM b")
+                    cursor = connection.execute("SELECT * FROM a")
             return cursor.fetchall()
 
     def check_queries(resumed, scopes):

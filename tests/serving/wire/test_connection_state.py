@@ -91,14 +91,14 @@ def count_spool_files(gateway):
     return sum(path.startswith(directory) and path.endswith("(deleted)") for path in paths)
 
 
-def test_cursor_file_is_removed_with_its_session(postgres_gateway):
+def test_cursor_file_is_removed_with_its_session(gateway):
     gc.disable()
     try:
-        with postgres_gateway.connect() as connection:
+        with gateway.connect() as connection:
             connection.execute(f"BEGIN; DECLARE c CURSOR FOR {LARGE_RESULT_SQL}; FETCH c; SELECT 1")
-            assert count_spool_files(postgres_gateway) == 1
+            assert count_spool_files(gateway) == 1
             connection.close()
-        wait_until(lambda: not count_spool_files(postgres_gateway))
+        wait_until(lambda: not count_spool_files(gateway))
     finally:
         gc.enable()
 
@@ -116,7 +116,7 @@ def test_longest_idle_cursor_moves_to_disk(tmp_path, monkeypatch):
                 assert connection.execute("MOVE ALL c").statusmessage == "MOVE 999998"
 
 
-def test_idle_cursor_has_no_timeout_and_resumes_while_it_moves_to_disk(postgres_gateway, monkeypatch):
+def test_idle_cursor_has_no_timeout_and_resumes_while_it_moves_to_disk(gateway, monkeypatch):
     def write_slowly(file, chunk):
         time.sleep(0.2)
         written_sizes.append(len(chunk))
@@ -125,7 +125,7 @@ def test_idle_cursor_has_no_timeout_and_resumes_while_it_moves_to_disk(postgres_
     written_sizes, write_chunk = [], results._write_chunk
     monkeypatch.setattr(results, "_write_chunk", write_slowly)
     monkeypatch.setattr("crossfeed.serving.idle_streams._STREAM_BYTES", 2**60)
-    with postgres_gateway.connect() as first, postgres_gateway.connect() as second:
+    with gateway.connect() as first, gateway.connect() as second:
         for connection in (first, second):
             sql = "SELECT n, repeat('x', 1000) FROM freight, generate_series(1, 1000000) n"
             connection.execute(f"BEGIN; DECLARE c CURSOR FOR {sql}; FETCH c; SET statement_timeout = '2s'")

@@ -116,10 +116,10 @@ def test_failed_transaction_refuses_commands_and_undoes_set(connection):
 
 
 @pytest.mark.parametrize("options", ["", DUCKDB_OPTIONS])
-def test_savepoint_never_moves_to_a_newer_version(postgres_gateway, options):
-    with postgres_gateway.connect(options=options) as connection, connection.transaction():
+def test_savepoint_never_moves_to_a_newer_version(gateway, options):
+    with gateway.connect(options=options) as connection, connection.transaction():
         assert fetch_count(connection) == 1000
-        apply_delta(postgres_gateway.database, build_status(version=2), build_keys([1]), [])
+        apply_delta(gateway.database, build_status(version=2), build_keys([1]), [])
         with pytest.raises(errors.UndefinedColumn), connection.transaction():
             connection.execute("SELECT missing FROM freight")
         assert fetch_count(connection) == 1000
@@ -132,21 +132,21 @@ def test_savepoint_never_moves_to_a_newer_version(postgres_gateway, options):
             assert connection.execute("SELECT count(day) FROM freight").fetchone() == (1000,)
 
 
-def test_change_of_dialect_never_reads_a_newer_definition(postgres_gateway):
-    with postgres_gateway.connect(autocommit=False) as connection:
+def test_change_of_dialect_never_reads_a_newer_definition(gateway):
+    with gateway.connect(autocommit=False) as connection:
         assert fetch_count(connection) == 1000
-        load_view(postgres_gateway.database, "freight", "SELECT 'a' AS order_id", version=2)
+        load_view(gateway.database, "freight", "SELECT 'a' AS order_id", version=2)
         with pytest.raises(errors.SerializationFailure):
             connection.execute("SET crossfeed.dialect = 'duckdb'; FROM freight")
 
 
 @pytest.mark.parametrize("is_binary", [False, True])
-def test_interleaved_cursors_return_every_row_in_order(postgres_gateway, is_binary):
-    with postgres_gateway.connect(autocommit=False) as connection:
+def test_interleaved_cursors_return_every_row_in_order(gateway, is_binary):
+    with gateway.connect(autocommit=False) as connection:
         cursors = [connection.cursor(name, binary=is_binary) for name in ("first", "second")]
         for cursor in cursors:
             cursor.execute(f"SELECT * FROM ({LARGE_SQL}) WHERE n >= %s ORDER BY n", [0])
-        apply_delta(postgres_gateway.database, build_status(version=2), build_keys([999]), [])
+        apply_delta(gateway.database, build_status(version=2), build_keys([999]), [])
         rows = [cursor.fetchmany(10) for cursor in cursors]
         assert fetch_count(connection) == 1000
         for cursor, first_rows in zip(cursors, rows, strict=True):
@@ -171,13 +171,13 @@ def test_endless_result_is_streamed(connection, sql):
     assert fetch_count(connection) == 1000
 
 
-def test_prepared_statement_reads_the_version_and_types_current_at_execution(postgres_gateway):
+def test_prepared_statement_reads_the_version_and_types_current_at_execution(gateway):
     async def run_statement():
-        connection = await asyncpg.connect(postgres_gateway.url)
+        connection = await asyncpg.connect(gateway.url)
         statement = await connection.prepare("SELECT * FROM freight")
-        apply_delta(postgres_gateway.database, build_status(version=2), build_keys([1]), [])
+        apply_delta(gateway.database, build_status(version=2), build_keys([1]), [])
         assert len(await statement.fetch()) == 999
-        load_view(postgres_gateway.database, "freight", "SELECT 'text' AS order_id", version=3)
+        load_view(gateway.database, "freight", "SELECT 'text' AS order_id", version=3)
         with pytest.raises(asyncpg.InvalidCachedStatementError):
             await statement.fetch()
         await connection.close()
@@ -274,15 +274,13 @@ def test_malformed_message_is_refused(shared_gateway, data, sqlstate):
         assert b"\0C" + sqlstate in client.makefile("rb").read()
 
 
-def test_first_row_per_key_keeps_the_window_column_of_a_joined_subquery(postgres_gateway):
-    load_view(postgres_gateway.database, "customers", "SELECT i AS key FROM range(4) t(i)")
-    load_view(
-        postgres_gateway.database, "orders", "SELECT i AS key, j AS amount FROM range(4) t(i), range(3) u(j)"
-    )
+def test_first_row_per_key_keeps_the_window_column_of_a_joined_subquery(gateway):
+    load_view(gateway.database, "customers", "SELECT i AS key FROM range(4) t(i)")
+    load_view(gateway.database, "orders", "SELECT i AS key, j AS amount FROM range(4) t(i), range(3) u(j)")
     sql = """
         SELECT o.key, amount, position
         FROM orders o JOIN (SELECT key, row_number() OVER (ORDER BY key) AS position FROM customers) c
         ON c.key = o.key QUALIFY row_number() OVER (PARTITION BY o.key ORDER BY amount) = 1 ORDER BY ALL
     """
-    with postgres_gateway.connect(options=DUCKDB_OPTIONS) as connection:
+    with gateway.connect(options=DUCKDB_OPTIONS) as connection:
         assert connection.execute(sql).fetchall() == [(key, 0, key + 1) for key in range(4)]

@@ -86,16 +86,16 @@ def test_known_shape_is_neither_analyzed_nor_planned_again(unsharded_gateway, mo
         assert len(connection.execute(sql.format(2)).fetchall()) == 4
 
 
-def test_shape_is_not_reused_for_other_columns_or_settings(postgres_gateway):
+def test_shape_is_not_reused_for_other_columns_or_settings(gateway):
     sql = "SELECT count(*) FROM events WHERE moment >= '{}'"
-    with postgres_gateway.connect() as connection:
+    with gateway.connect() as connection:
         for sql_type, zone, expected_counts in [
             ("TIMESTAMPTZ", "UTC", [48, 24]),
             ("TIMESTAMPTZ", "America/New_York", [43, 19]),
             ("TIMESTAMP", "America/New_York", [48, 24]),
         ]:
             rows_sql = f"SELECT {sql_type} '2024-01-01' + to_hours(i) AS moment FROM range(48) t(i)"
-            load_view(postgres_gateway.database, "events", rows_sql)
+            load_view(gateway.database, "events", rows_sql)
             connection.execute(f"SET TimeZone = '{zone}'")
             counts = [
                 connection.execute(sql.format(day)).fetchone()[0] for day in ("2024-01-01", "2024-01-02")
