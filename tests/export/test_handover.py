@@ -18,8 +18,6 @@ class UnreachableStore(LocalObjectStore):
     has_failed = False
 
     def get(self, name, offset=0, size=None):
-        if name.startswith("history/"):  # The store fails once the lease has been taken.
-            return super().get(name, offset, size)
         self.has_failed = True
         raise ObjectStoreError("the store does not answer")
 

@@ -21,7 +21,7 @@ from crossfeed.storage.marker import check_marker
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.storage.records import CATALOG_KEY, Catalog, ShardId, read_capture_records, read_catalog
+from crossfeed.storage.records import ShardId, read_capture_records, read_catalog
 from tests.serving.gateway import store_record
 from tests.storage.test_marker import load_storage_config
 
@@ -54,8 +54,8 @@ class RestorablePipeline:
         self.advance_history(2)
 
     def advance_history(self, sequence):
-        store_record(self.storage.metadata, HISTORY_KEY, HistoryRecord(0, sequence))
-        write_history_copy(self.storage.objects, HistoryRecord(0, sequence))
+        store_record(self.storage.metadata, HISTORY_KEY, HistoryRecord(sequence=sequence))
+        write_history_copy(self.storage.objects, HistoryRecord(sequence=sequence))
 
     def restore_backup(self):
         """The store's revision goes on rising."""
@@ -80,7 +80,7 @@ def test_one_node_that_detects_a_restore_ends_all_others(pipeline, monkeypatch, 
     if evidence == "objects after a gap":
         pipeline.storage.objects.delete(pipeline.storage.objects.list_names("history"))
         guard.check_pipeline()
-        write_history_copy(pipeline.storage.objects, HistoryRecord(0, 2))
+        write_history_copy(pipeline.storage.objects, HistoryRecord(sequence=2))
         monkeypatch.setattr("crossfeed.storage.pipeline_guard._MAX_CHECK_GAP", 0)
     with pytest.raises(OutdatedMetadataError):
         guard.check_pipeline()
@@ -88,7 +88,7 @@ def test_one_node_that_detects_a_restore_ends_all_others(pipeline, monkeypatch, 
         asyncio.run(PipelineGuard(pipeline.storage).raise_on_replacement(0))
 
 
-def test_current_metadata_is_kept_beside_a_torn_copy(pipeline):
+def test_current_metadata_is_kept_beside_an_unknown_object(pipeline):
     pipeline.storage.objects.put("history/0", b"")
     records = pipeline.storage.metadata.get_prefix("")
     PipelineGuard(recover_if_outdated(pipeline.storage)).check_pipeline()
@@ -124,12 +124,3 @@ def test_interrupted_recovery_is_finished_by_the_next_node(pipeline, monkeypatch
         PipelineGuard(open_storage(pipeline.config)).check_pipeline()
     PipelineGuard(storage := recover_if_outdated(open_storage(pipeline.config))).check_pipeline()
     assert storage.era == 1
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no object is written before a read")
-def test_new_node_detects_the_loss_of_a_commit_after_the_last_copy(pipeline):
-    metadata = pipeline.storage.metadata
-    store_record(metadata, CATALOG_KEY, Catalog(next_build=2))
-    metadata.delete(CATALOG_KEY)
-    with pytest.raises(OutdatedMetadataError):
-        PipelineGuard(pipeline.storage).check_pipeline()

@@ -40,7 +40,7 @@ from crossfeed.storage.definition_records import (
 )
 from crossfeed.storage.export_record import EXPORT_RECORD_PREFIX
 from crossfeed.storage.file_lock import acquire_file_lock
-from crossfeed.storage.history import HISTORY_KEY, OUTDATED_KEY
+from crossfeed.storage.history import HISTORY_KEYS
 from crossfeed.storage.marker import has_object, list_lost_pipelines
 from crossfeed.storage.owned_record import OwnedRecord, read_record
 from crossfeed.storage.pipeline_id_file import delete_id_files, read_id_files
@@ -339,7 +339,7 @@ def _delete_pipeline(config: Config, storage: PipelineStorage) -> None:
             storage.metadata.delete(key)
     storage.metadata.commit_transaction({}, dict.fromkeys(_SINGLE_KEYS))
     delete_id_files(config, storage.pipeline_id)
-    storage.metadata.commit_transaction({}, dict.fromkeys([PIPELINE_KEY, HISTORY_KEY, OUTDATED_KEY]))
+    storage.metadata.commit_transaction({}, dict.fromkeys([PIPELINE_KEY, *HISTORY_KEYS]))
     _delete_local_files(config)
 
 

@@ -138,7 +138,7 @@ def run_node(
     index: Annotated[int, typer.Option(hidden=True, help="Tells apart the children of `run`.")] = 0,
 ) -> None:
     """Run one role of a cluster."""
-    # A node's recovery path is the same after any exit. Only `HistoryWriter` has shutdown work.
+    # A node's recovery path is the same after any exit.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     with speed_up_imports():
         from crossfeed.cluster.configuration.reload import ConfigWatcher

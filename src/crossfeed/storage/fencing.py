@@ -5,46 +5,36 @@ holder from creating a record, or from deleting one that it has never seen. So a
 the role's *fence*, and each of its transactions requires that the fence still has that revision.
 """
 
-from collections.abc import Callable, Iterable, Mapping
-from typing import Self
+from collections.abc import Callable, Mapping
 
 from crossfeed.model.errors import FencedError
 from crossfeed.storage.metadata_store import DecodedEntry, Entry, MetadataStore, ValueT
 from crossfeed.storage.owned_record import OwnedRecord
 
 
-class FencedMetadataStore(MetadataStore):
-    """`store`, in which every write raises `FencedError` once `fence_key` has left `fence_revision`.
+def acquire_fence(store: MetadataStore, fence_key: str, epoch: int) -> int:
+    """Fence the holders of all epochs before `epoch`, and return the fence's revision."""
 
-    Attributes:
-        handle_commit: Called with the keys of each transaction that has been committed.
-    """
+    def claim_fence(stored_epoch: int | None) -> int:
+        if stored_epoch is not None and stored_epoch > epoch:
+            raise FencedError(f"epoch {stored_epoch} has taken over {fence_key} from epoch {epoch}")
+        return epoch
+
+    return OwnedRecord.acquire(store, fence_key, int, claim_fence).revision
+
+
+class FencedMetadataStore(MetadataStore):
+    """`store`, in which every write raises `FencedError` once `fence_key` has left `fence_revision`."""
 
     def __init__(self, store: MetadataStore, fence_key: str, fence_revision: int) -> None:
         super().__init__()
         self._store = store
         self._fence_key = fence_key
         self._fence_revision = fence_revision
-        self.handle_commit: Callable[[Iterable[str]], None] = lambda keys: None
 
-    @classmethod
-    def acquire(cls, store: MetadataStore, fence_key: str, epoch: int) -> Self:
-        """Fence the holders of all epochs before `epoch`."""
-
-        def claim_fence(stored_epoch: int | None) -> int:
-            if stored_epoch is not None and stored_epoch > epoch:
-                raise FencedError(f"epoch {stored_epoch} has taken over {fence_key} from epoch {epoch}")
-            return epoch
-
-        return cls(store, fence_key, OwnedRecord.acquire(store, fence_key, int, claim_fence).revision)
-
-    def reacquire(self) -> Self:
-        """Fence this instance, with its requests that are under way, and return one of the same epoch."""
-        if (fence := self._store.get(self._fence_key)) is None:
-            raise FencedError(f"{self._fence_key} has been deleted")
-        revisions = self.commit_transaction({}, {self._fence_key: fence.value})
-        assert revisions is not None
-        return type(self)(self._store, self._fence_key, revisions[self._fence_key])
+    @staticmethod
+    def acquire(store: MetadataStore, fence_key: str, epoch: int) -> "FencedMetadataStore":
+        return FencedMetadataStore(store, fence_key, acquire_fence(store, fence_key, epoch))
 
     def is_fenced(self) -> bool:
         fence = self._store.get(self._fence_key)
@@ -68,6 +58,4 @@ class FencedMetadataStore(MetadataStore):
         revisions = self._store.commit_transaction(conditions, writes)
         if revisions is None and self.is_fenced():
             raise FencedError(f"another process has taken over {self._fence_key}")
-        if revisions is not None:
-            self.handle_commit(writes)
         return revisions

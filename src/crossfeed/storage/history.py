@@ -1,37 +1,45 @@
 """Detection of *outdated* metadata: a store that has lost commits, as after the restore of a backup.
 
-After it commits versions, the coordinator increments the `HistoryRecord`, and then copies it to the object
-store. So metadata is outdated if its record is below a copy, or below one that a process has read before.
-A gateway also compares the versions that it has served, since the record trails the commits.
-The store's revisions play no part, because other programs' writes also raise them.
+The coordinator commits every record that readers see in two phases (see `two_phase_store`):
 
-Whoever finds that out stores `OUTDATED_KEY`, after which no node confirms a version or takes a lease.
-Recovery then starts the next *era*, whose epochs, writer numbers, versions and generations exceed all that
-the lost commits can have had. A process belongs to one era.
+1. It stores the writes as the `PreparedCommit`, and increments the `HistoryRecord`.
+2. It writes a *copy* of that record to the object store.
+3. It applies the writes, and increments the record again.
+
+So a backup that lacks a commit which a reader has seen is one of two kinds. One from before step 1 has a
+record below the copy, and is outdated. One from before step 3 has the prepared commit, which a node applies
+before it reads. A copy that only followed the commit would leave a window, and one that only preceded it
+would make every crash look like a restore. The store's revisions play no part, because other programs'
+writes also raise them.
+
+Whoever finds the metadata outdated stores `OUTDATED_KEY`, after which no node confirms a version or takes a
+lease. Recovery then starts the next *era*, whose epochs, writer numbers, versions and generations exceed all
+that the lost commits can have had. A process belongs to one era.
 """
 
-from contextlib import suppress
+import re
+import secrets
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import msgspec
 
-from crossfeed.model.concurrency import map_concurrently
-from crossfeed.model.errors import TransientError, UnreadableObjectError
-from crossfeed.storage.encoding import encode_header, read_header
+from crossfeed.model.errors import TransientError
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 from crossfeed.storage.object_store import ObjectStore
+from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.records import PIPELINE_KEY, PipelineRecord
 
 HISTORY_KEY = f"{PIPELINE_KEY}-history"
 OUTDATED_KEY = f"{PIPELINE_KEY}-outdated"
 """Its value is the highest era that is known to have existed, in decimal digits."""
+PREPARED_KEY = "prepared-commit"
+HISTORY_KEYS = (HISTORY_KEY, OUTDATED_KEY, PREPARED_KEY)
 NUMBERS_PER_ERA = 10**12
 """Of epochs, writers and versions."""
 GENERATIONS_PER_ERA = 10**6
-FLUSH_TIMEOUT = 2.0
-"""The seconds that a coordinator has, after SIGINT or SIGTERM, to count its last commits."""
-# The only objects that are overwritten. They alternate, so that a torn write leaves the previous copy.
-_COPY_NAMES = ("history/0", "history/1")
+_COPY_DIRECTORY = "history"
+_COPY_PATTERN = re.compile(rf"{_COPY_DIRECTORY}/(\d+)-(\d+)-(\d+)-\w+")
 
 
 class OutdatedMetadataError(TransientError):
@@ -45,14 +53,26 @@ class OutdatedMetadataError(TransientError):
 
 
 class HistoryRecord(msgspec.Struct, frozen=True, order=True):
-    """`sequence` is 0 in an era whose recovery has not finished."""
+    """`epoch` is that of the coordinator. `sequence` is 0 in an era whose recovery has not finished."""
 
     era: int = 0
+    epoch: int = 0
     sequence: int = 0
 
     @property
     def is_recovering(self) -> bool:
         return self.era > 0 and self.sequence == 0
+
+    def increment_sequence(self) -> "HistoryRecord":
+        return HistoryRecord(self.era, self.epoch, self.sequence + 1)
+
+
+class PreparedCommit(msgspec.Struct, frozen=True):
+    """The arguments of a transaction, which may be applied once `record` has a copy."""
+
+    record: HistoryRecord
+    expected_revisions: Mapping[str, int]
+    writes: Mapping[str, bytes | None]
 
 
 class HistoryState(NamedTuple):
@@ -87,17 +107,40 @@ def read_history(metadata: MetadataStore, known: HistoryRecord = HistoryRecord()
     )
 
 
+def apply_commit(metadata: MetadataStore, commit: PreparedCommit, revision: int) -> dict[str, int] | None:
+    """Apply `commit` if the history record still has `revision`. The result is `commit_transaction`'s."""
+    record = msgspec.msgpack.encode(commit.record.increment_sequence())
+    return metadata.commit_transaction(
+        {**commit.expected_revisions, HISTORY_KEY: revision},
+        {**commit.writes, HISTORY_KEY: record, PREPARED_KEY: None},
+    )
+
+
+def roll_forward(metadata: MetadataStore, state: HistoryState, copy: HistoryRecord) -> None:
+    """Apply the prepared commit if it has the `copy`, because readers may have seen it before a restore."""
+    if state.record == copy and not state.needs_recovery:
+        commit = read_record(metadata, PREPARED_KEY, PreparedCommit)
+        if commit and commit.record == copy:
+            apply_commit(metadata, commit, state.revision)
+
+
+def list_history_copies(objects: ObjectStore) -> list[tuple[HistoryRecord, str]]:
+    """Return each copy's record and name, in ascending order."""
+    matches = filter(None, map(_COPY_PATTERN.fullmatch, objects.list_names(_COPY_DIRECTORY)))
+    return sorted((HistoryRecord(*map(int, match.groups())), match[0]) for match in matches)
+
+
 def read_history_copy(objects: ObjectStore) -> HistoryRecord:
-    """Return the highest readable copy."""
-
-    def read_copy(name: str) -> HistoryRecord:
-        with suppress(UnreadableObjectError):
-            return read_header(objects, name, HistoryRecord)[0]
-        return HistoryRecord()
-
-    return max(map_concurrently(read_copy, _COPY_NAMES))
+    """Return the highest copy."""
+    return max((record for record, _ in list_history_copies(objects)), default=HistoryRecord())
 
 
 def write_history_copy(objects: ObjectStore, record: HistoryRecord) -> None:
-    """`record` must have been committed to the metadata store."""
-    objects.put(_COPY_NAMES[record.sequence % len(_COPY_NAMES)], encode_header(record))
+    """`record` must have been committed to the metadata store.
+
+    A copy is an empty object with a new name, so it cannot be torn, replaced by a late write, or blocked by
+    the lock of a write that hangs.
+    """
+    objects.put(
+        f"{_COPY_DIRECTORY}/{record.era}-{record.epoch}-{record.sequence}-{secrets.token_hex(4)}", b""
+    )

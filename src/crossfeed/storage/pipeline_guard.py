@@ -9,9 +9,10 @@ import asyncio
 import math
 import re
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
+from typing import TypeVar
 
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.history import (
@@ -22,10 +23,13 @@ from crossfeed.storage.history import (
     OutdatedMetadataError,
     read_history,
     read_history_copy,
+    roll_forward,
 )
 from crossfeed.storage.metadata_store import ABSENT
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import ViewRecord
+
+ResultT = TypeVar("ResultT")
 
 _MAX_CHECK_GAP = 2.0
 """A process that has not read the record for this many seconds may have missed the commits that are lost."""
@@ -39,35 +43,43 @@ class PipelineGuard:
 
     def __init__(self, storage: PipelineStorage) -> None:
         self._storage = storage
-        self._known_record = HistoryRecord()
+        self._known_record = self._copy = HistoryRecord()
         self._checked_at = -math.inf
 
     def check_pipeline(self) -> None:
-        """Raise TransientError unless the records that were just read are current ones of this pipeline.
+        """Raise TransientError unless the metadata store has the current records of this pipeline."""
+        self.read_current_records(lambda: None)
 
-        Only the first call, and one after a gap, need more than one read of the metadata store.
+    def read_current_records(self, read_records: Callable[[], ResultT]) -> ResultT:
+        """Return a result of `read_records`, and raise like `check_pipeline`.
+
+        Only the first call, and one after a gap, need more than one further read of the metadata store.
         """
-        checked_at, started_at = self._checked_at, time.monotonic()
-        state = self._read_state()
+        checked_at, records = self._checked_at, read_records()
+        started_at, state = time.monotonic(), self._read_state()
         if state.pipeline_id == self._storage.pipeline_id and time.monotonic() - checked_at > _MAX_CHECK_GAP:
             self._wait_for_copy_or_renewal()
+            if (state := self._read_state()).pipeline_id == self._storage.pipeline_id:
+                roll_forward(self._storage.metadata, state, self._copy)
+            records = read_records()
             started_at, state = time.monotonic(), self._read_state()
         if state.pipeline_id != self._storage.pipeline_id:
             raise TransientError(f"pipeline {self._storage.pipeline_id} is not in the metadata store")
         if self._has_era_ended(state):
             raise OutdatedMetadataError
         self._checked_at = started_at
+        return records
 
     def read_copy(self) -> HistoryRecord:
         """Return the current copy, with which the next check compares the record."""
         copy = read_history_copy(self._storage.objects)
-        self._known_record = max(copy, self._known_record)
+        self._known_record, self._copy = max(copy, self._known_record), max(copy, self._copy)
         return copy
 
     def check_versions(self, served: Iterable[ViewRecord], stored: Iterable[ViewRecord]) -> None:
         """End the era if a build's `stored` version is below one that was `served` before it was read.
 
-        The history record does not count the newest commits yet.
+        A version from a coordinator's report can be newer than the last record that was checked.
         """
         versions = {record.build: record.version or 0 for record in stored}
         if any(versions.get(record.build, math.inf) < (record.version or 0) for record in served):

@@ -13,7 +13,7 @@ from crossfeed.config.pipeline import METADATA_FILE_NAME, Config, StorageConfig
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.etcd import EtcdMetadataStore
 from crossfeed.storage.etcd_client import Credentials, create_tls_context
-from crossfeed.storage.history import HISTORY_KEY, OUTDATED_KEY, read_history
+from crossfeed.storage.history import HISTORY_KEYS, OUTDATED_KEY, read_history
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore, SqliteMetadataStore
 from crossfeed.storage.object_store import MARKER_NAME, LocalObjectStore, ObjectNotFoundError, ObjectStore
 from crossfeed.storage.owned_record import read_record
@@ -53,7 +53,7 @@ def open_storage(config: Config) -> PipelineStorage:
         new_record = PipelineRecord(
             FORMAT_VERSION, create_pipeline_id(), config.storage.url, _list_extra_bucket_urls(config)
         )
-        writes = {PIPELINE_KEY: msgspec.msgpack.encode(new_record), HISTORY_KEY: None, OUTDATED_KEY: None}
+        writes = {PIPELINE_KEY: msgspec.msgpack.encode(new_record), **dict.fromkeys(HISTORY_KEYS)}
         metadata.commit_transaction({PIPELINE_KEY: ABSENT}, writes)
     _check_migrated(record)
     storage = _open_objects(config, metadata, record)

@@ -1,20 +1,22 @@
-"""The history record through outages and stops, and the commits that it does not count yet."""
+"""The history record through outages of the object store, and the backups that lack only the last commits."""
 
 import itertools
+import shutil
 import time
 from contextlib import suppress
+from functools import partial
 
 import psutil
 import psycopg
 import pytest
 
 from crossfeed.config.loader import load_config
-from crossfeed.storage.history import read_history, read_history_copy
+from crossfeed.storage.history import PREPARED_KEY, list_history_copies, read_history, read_history_copy
 from crossfeed.storage.pipeline_storage import open_existing_storage
-from crossfeed.storage.records import VIEW_RECORD_PREFIX
+from crossfeed.storage.records import VIEW_RECORD_PREFIX, ShardId, read_log_ends
 from crossfeed.storage.serving_records import SERVED_RECORD_PREFIX
 from crossfeed.testbed.pipeline import Pipeline
-from crossfeed.testbed.servers import MinioServer
+from crossfeed.testbed.servers import EtcdCluster, MinioServer
 from tests.cli.support import execute_sql, fetch_view_rows, write_config
 from tests.cluster.nodes import NodeCluster
 from tests.pausing import pause_processes
@@ -30,7 +32,7 @@ def try_query(node, sql="SELECT * FROM ids ORDER BY id"):
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-def test_queries_takeovers_and_the_record_outlast_the_object_store(
+def test_queries_and_takeovers_outlast_the_object_store(
     tmp_path, etcd, create_database, long_etcd_timeout, fault
 ):
     url = create_database()
@@ -49,16 +51,17 @@ def test_queries_takeovers_and_the_record_outlast_the_object_store(
         with pause_processes(psutil.Process(cluster.gateway.pid)):
             time.sleep(GAP_SECONDS)
         assert wait_until(lambda: try_query(cluster.gateway), timeout=60) == [(1,), (2,)]
-        record = read_history(cluster.metadata).record
         execute_sql(url, "INSERT INTO notes VALUES ('This moves only the position.')")
-        wait_until(lambda: read_history(cluster.metadata).record > record, timeout=60)
+        wait_until(lambda: cluster.metadata.get(PREPARED_KEY), timeout=60)
+        assert try_query(cluster.gateway) == [(1,), (2,)]
         cluster.coordinator.kill()
         wait_until(standby.read_lease_epoch, timeout=60)
+        assert wait_until(lambda: try_query(cluster.gateway), timeout=60) == [(1,), (2,)]
         assert not read_history(cluster.metadata).needs_recovery
 
 
 @pytest.mark.parametrize("is_sharded", [False, True])
-def test_gateway_detects_a_backup_that_lacks_only_uncounted_commits(cluster, is_sharded):
+def test_gateway_detects_a_backup_that_lacks_only_a_served_version(cluster, is_sharded):
     options = ("--shard-count", "1") if is_sharded else ()
     coordinator = cluster.start_node("coordinator", VIEWS, "--workers", "1")
     cluster.gateway = cluster.start_node("gateway", VIEWS, *options)
@@ -79,21 +82,54 @@ def test_gateway_detects_a_backup_that_lacks_only_uncounted_commits(cluster, is_
     wait_until(lambda: read_history(cluster.metadata).needs_recovery)
 
 
-def test_clean_stop_counts_and_copies_the_last_commits(tmp_path, create_database):
-    """Each stop follows a commit that the record does not count yet."""
+def test_backup_from_an_outage_of_the_object_store_takes_no_position_back(tmp_path, create_database):
+    """Every node crashes during the outage. Only the gateway restarts, so nothing can catch up."""
 
-    def has_uncounted_commit():
+    def read_position():
+        rows = try_query(cluster.gateway, "SELECT version, generation, position FROM crossfeed.positions")
+        return rows and rows[0][0] and (*rows[0][:2], int(rows[0][2].replace("/", ""), 16))
+
+    def has_capture_passed(offset):
+        execute_sql(url, "INSERT INTO notes VALUES ('This moves only the position.')")
+        return read_log_ends(cluster.metadata)[ShardId("east", 0)][1] > offset
+
+    url = create_database()
+    with (
+        EtcdCluster(tmp_path / "etcd") as etcd,
+        MinioServer(tmp_path / "minio") as minio,
+        NodeCluster(tmp_path, etcd, minio, {"east": url}) as cluster,
+    ):
+        cluster.start_all_roles(VIEWS)
+        cluster.wait_for_rows("ids", [(1,), (2,)])
+        minio.kill()
+        data_directory = etcd.members[0].data_directory / "member"
+        with pause_processes(psutil.Process(etcd.members[0].pid)):
+            shutil.copytree(data_directory, tmp_path / "backup")
+        for _ in range(3):
+            wait_until(partial(has_capture_passed, read_log_ends(cluster.metadata)[ShardId("east", 0)][1]))
+        served = wait_until(read_position)
+        for process in (*cluster.nodes, etcd):
+            process.kill()
+        shutil.rmtree(data_directory)
+        shutil.copytree(tmp_path / "backup", data_directory)
+        etcd.start()
+        minio.start()
+        cluster.gateway.launch()
+        assert all(new >= old for new, old in zip(wait_until(read_position), served, strict=True))
+
+
+def test_old_copies_are_deleted(tmp_path, create_database):
+    def has_deleted_first_copy():
         execute_sql(url, f"UPDATE orders SET amount = {next(amounts)}")
-        return storage.metadata.get_changes(VIEW_RECORD_PREFIX, read_history(storage.metadata).revision)[0]
+        return first_copy not in list_history_copies(storage.objects)
 
     url, amounts = create_database(), itertools.count()
     config_path = write_config(tmp_path, {"erp": url}, {"amounts": "FROM erp.orders"})
-    for _ in range(2):
-        with Pipeline(config_path, worker_count=1) as pipeline:
-            fetch_view_rows(pipeline, "amounts")
-            storage = open_existing_storage(load_config(config_path))
-            wait_until(has_uncounted_commit)
-            assert pipeline.stop() == 0
-        state = read_history(storage.metadata)
-        assert not storage.metadata.get_changes(VIEW_RECORD_PREFIX, state.revision)[0]
-        assert read_history_copy(storage.objects) == state.record and state.record.era == 0
+    with Pipeline(config_path, worker_count=1) as pipeline:
+        fetch_view_rows(pipeline, "amounts")
+        storage = open_existing_storage(load_config(config_path))
+        first_copy = list_history_copies(storage.objects)[0]
+        wait_until(has_deleted_first_copy)
+        assert pipeline.stop() == 0
+    copy = read_history_copy(storage.objects)
+    assert copy > first_copy[0] and not read_history(storage.metadata, copy).needs_recovery

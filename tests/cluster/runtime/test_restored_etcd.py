@@ -104,7 +104,6 @@ def test_gateway_that_was_paused_since_the_backup_does_not_answer(
             etcd.start()
             execute_sql(url, "INSERT INTO orders VALUES (3, 0)")
             cluster.wait_for_rows("ids", [(1,), (2,), (3,)])
-            cluster.coordinator.stop()
             for node in set(cluster.nodes) - {paused_gateway}:
                 node.kill()
             etcd.kill()

@@ -11,7 +11,7 @@ from crossfeed.cluster.configuration.settings_check import relay_settings_reques
 from crossfeed.cluster.coordinator.builds.maintainer import Builds, ViewMaintainer
 from crossfeed.cluster.coordinator.builds.upgrades import request_upgrade_repairs
 from crossfeed.cluster.coordinator.catalog_owner import CatalogOwner
-from crossfeed.cluster.coordinator.commits.history_writer import HistoryWriter, delete_earlier_eras
+from crossfeed.cluster.coordinator.commits.history_cleanup import delete_earlier_eras, delete_old_copies
 from crossfeed.cluster.coordinator.commits.view_store import ViewStore, open_view_record
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.query_nodes import QueryNodeCoordinator
@@ -44,7 +44,6 @@ from crossfeed.cluster.transport.view_relay import ViewRelay
 from crossfeed.model.addresses import Address
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import ConfigError, FencedError, TransientError
-from crossfeed.storage.fencing import FencedMetadataStore
 from crossfeed.storage.manifest import Manifest
 from crossfeed.storage.marker import check_marker
 from crossfeed.storage.metadata_store import MetadataStore
@@ -58,6 +57,7 @@ from crossfeed.storage.records import (
     is_migration_pending,
     read_view_snapshot,
 )
+from crossfeed.storage.two_phase_store import TwoPhaseMetadataStore
 
 _REPORT_INTERVAL, _REPORTS_PER_INTERVAL = 0.25, 75
 _LEASE_CHECK_INTERVAL, _MAX_LEASE_READS_PER_SECOND = 0.5, 200
@@ -108,7 +108,7 @@ class _ActiveCoordinator:
                 self._membership, self._storage.metadata, self._lease.epoch, lambda: self._catalog
             )
             tasks.create_task(serving.run())
-            tasks.create_task(HistoryWriter(self._storage).run())
+            tasks.create_task(delete_old_copies(self._storage))
             tasks.create_task(delete_earlier_eras(self._storage))
             tasks.create_task(self._clock.store_periodically(self._storage.metadata))
             await self._report_until_migrated()
@@ -143,9 +143,11 @@ class _ActiveCoordinator:
 
     async def _repeat_reports(self) -> None:
         """Keep the gateways' `complete_at` times current, also for views that have no new version."""
+        metadata = self._storage.metadata
+        assert isinstance(metadata, TwoPhaseMetadataStore)
         while True:
             self._builds.update_single_range_limit()
-            self._builds.metadata_error = self._lease.get_renewal_error()
+            self._builds.metadata_error = self._lease.get_renewal_error() or metadata.object_store_error
             builds = list(self._builds.maintainers)
             for start in range(0, len(builds) or 1, _REPORTS_PER_INTERVAL):
                 for build in self._builds.maintainers.keys() & builds[start : start + _REPORTS_PER_INTERVAL]:
@@ -295,8 +297,8 @@ async def run_coordinator(
             relay_settings_requests(node.storage.metadata, watcher, connections)
         )
         try:
-            arguments = (node.storage.metadata, COORDINATOR_FENCE_KEY, lease.epoch)
-            metadata = await asyncio.to_thread(FencedMetadataStore.acquire, *arguments)
+            arguments = (node.storage, COORDINATOR_FENCE_KEY, lease.epoch)
+            metadata = await asyncio.to_thread(TwoPhaseMetadataStore, *arguments)
             await asyncio.to_thread(node.clock.take_over, metadata)
             membership = Membership(
                 range_count,

@@ -29,10 +29,12 @@ from crossfeed.storage.history import (
     HISTORY_KEY,
     NUMBERS_PER_ERA,
     OUTDATED_KEY,
+    PREPARED_KEY,
     HistoryRecord,
     get_era,
     read_history,
     read_history_copy,
+    roll_forward,
     write_history_copy,
 )
 from crossfeed.storage.marker import check_marker
@@ -64,6 +66,7 @@ def recover_if_outdated(storage: PipelineStorage) -> PipelineStorage:
         if state.pipeline_id != storage.pipeline_id:
             return storage
         if not state.needs_recovery:
+            roll_forward(storage.metadata, state, copy)
             return dataclasses.replace(storage, era=state.record.era)
         check_marker(storage, adds_marker=False)
         if state.outdated_era is None:
@@ -82,13 +85,14 @@ def recover_if_outdated(storage: PipelineStorage) -> PipelineStorage:
             _DEFINITIONS_NOTICE,
         )
         record = HistoryRecord(max(state.record.era, state.outdated_era, copy.era) + 1)
-        writes = {HISTORY_KEY: msgspec.msgpack.encode(record), OUTDATED_KEY: None}
+        writes = {HISTORY_KEY: msgspec.msgpack.encode(record), OUTDATED_KEY: None, PREPARED_KEY: None}
         storage.metadata.commit_transaction({HISTORY_KEY: state.revision}, writes)
 
 
 def discard_outdated_builds(storage: PipelineStorage) -> None:
     """For a backup that still needs migration, which would read objects that have been deleted since."""
-    state = read_history(storage.metadata, _try_read_copy(storage))
+    state = read_history(storage.metadata, copy := _try_read_copy(storage))
+    roll_forward(storage.metadata, state, copy)
     if state.outdated_era is not None:
         metadata = FencedMetadataStore(storage.metadata, HISTORY_KEY, state.revision)
         with suppress(FencedError):

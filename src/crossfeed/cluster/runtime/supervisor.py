@@ -11,7 +11,6 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 from typing import IO
 
@@ -20,7 +19,6 @@ from crossfeed.config.pipeline import SECRET_VARIABLE, Config
 from crossfeed.model.addresses import Address
 from crossfeed.model.concurrency import count_cores
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE
-from crossfeed.storage.history import FLUSH_TIMEOUT
 
 _MIN_RESTART_INTERVAL = 2.0
 _logger = logging.getLogger(__name__)
@@ -94,8 +92,7 @@ def supervise(
     The nodes get each new result of `get_config`. The capture of a shard that it lacks exits by itself, once
     it has released the log, and so does an exporter that is no longer needed.
 
-    Nodes are stopped with SIGKILL, so a clean stop tests crash recovery. Only the coordinator first gets
-    SIGTERM, at which it flushes the history record.
+    Nodes are stopped with SIGKILL, so a clean stop tests crash recovery.
     """
     secret = os.environ.get(SECRET_VARIABLE) or secrets.token_hex(32)
     environment = {**os.environ, SECRET_VARIABLE: secret, SUPERVISED_VARIABLE: "1"}
@@ -138,11 +135,8 @@ def supervise(
                     child.send_message(config)
     finally:
         for child in children.values():
-            child.process.send_signal(signal.SIGTERM if child.role == "coordinator" else signal.SIGKILL)
-        for child in children.values():
-            with suppress(subprocess.TimeoutExpired):
-                child.process.wait(FLUSH_TIMEOUT)
             child.process.kill()
+        for child in children.values():
             child.process.communicate()
 
 

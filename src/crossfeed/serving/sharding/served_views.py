@@ -10,6 +10,7 @@ import logging
 import time
 from collections import defaultdict
 from collections.abc import Mapping
+from functools import partial
 
 import msgspec
 
@@ -152,14 +153,14 @@ class ServedViews:
                     self._client.pins[self] = list_snapshot_ids(self._database.get_latest_views())
 
     def _update_views(self, builds: Mapping[int, BuildReports], link_problem: str | None) -> ServingDirectory:
-        entries = self._metadata.get_prefix(SERVING_PREFIX)
+        read_entries = partial(self._metadata.get_prefix, SERVING_PREFIX)
+        entries = self._guard.read_current_records(read_entries) if self._guard else read_entries()
         stored = {
             key: msgspec.msgpack.decode(entry.value, type=ViewRecord)
             for key, entry in entries.items()
             if key.startswith(SERVED_RECORD_PREFIX)
         }
         if self._guard:
-            self._guard.check_pipeline()
             self._guard.check_versions(self._served.values(), stored.values())
         if entry := entries.get(UPPER_BOUNDS_KEY):
             self._upper_bounds = msgspec.msgpack.decode(entry.value, type=VersionRanks)

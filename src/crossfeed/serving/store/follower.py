@@ -149,10 +149,10 @@ class Follower:
         served_records = [item.served for item in self._builds.values() if item.served]
 
         def read_snapshot() -> ViewSnapshot:
-            snapshot = read_view_snapshot(metadata)
-            if self._guard:
-                self._guard.check_pipeline()
-                self._guard.check_versions(served_records, snapshot.records.values())
+            if not self._guard:
+                return read_view_snapshot(metadata)
+            snapshot = self._guard.read_current_records(lambda: read_view_snapshot(metadata))
+            self._guard.check_versions(served_records, snapshot.records.values())
             return snapshot
 
         snapshot = await asyncio.to_thread(read_snapshot)
