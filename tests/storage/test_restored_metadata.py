@@ -3,7 +3,6 @@
 import asyncio
 import sqlite3
 from contextlib import closing
-from unittest.mock import Mock
 
 import pytest
 
@@ -116,9 +115,15 @@ def test_each_recovery_starts_a_later_era_and_keeps_the_lost_objects(pipeline):
 
 
 def test_interrupted_recovery_is_finished_by_the_next_node(pipeline, monkeypatch):
+    def list_only_copies(prefix):
+        if prefix != "history":
+            raise TransientError("cannot list")
+        return list_names(prefix)
+
+    list_names = pipeline.storage.objects.list_names
     pipeline.restore_backup()
     with monkeypatch.context() as patch, pytest.raises(TransientError, match="cannot list"):
-        patch.setattr(pipeline.storage.objects, "list_names", Mock(side_effect=TransientError("cannot list")))
+        patch.setattr(pipeline.storage.objects, "list_names", list_only_copies)
         recover_if_outdated(pipeline.storage)
     with pytest.raises(OutdatedMetadataError):
         PipelineGuard(open_storage(pipeline.config)).check_pipeline()

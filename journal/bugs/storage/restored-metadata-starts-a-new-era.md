@@ -1,5 +1,7 @@
 # Restored metadata took readers back
 
+> Superseded in part by [two-phase commits](backup-of-the-last-commits.md).
+
 > Superseded in part by [the detection during outages and stops](restore-detection-during-outages-and-stops.md).
 
 Replaces [metadata-log-rollback.md](metadata-log-rollback.md)
