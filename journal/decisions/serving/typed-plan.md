@@ -190,6 +190,7 @@ On new seeds, 3,000 random queries had no refusal and no other answer than Postg
 shapes, none had other rows, and three missed an error that PostgreSQL raises while it folds constants. The text planner
 misses two of them too. **The third is new:** rule 2 joins a subquery's conditions with the outer ones, so after a
 constant `false` in the subquery, an outer constant that overflows is not evaluated.
+That and four other faults [are fixed](../../bugs/serving/typed-plan-errors.md).
 
 What remains:
 

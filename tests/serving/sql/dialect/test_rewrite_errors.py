@@ -89,3 +89,19 @@ def test_chain_of_computing_ctes_is_not_refused(reference, any_gateway, level_co
     ]
     sql = f"WITH c0 AS (SELECT * FROM typed), {', '.join(ctes)} SELECT n2 FROM c{level_count}"
     assert list_verdicts(reference, any_gateway, [sql]) == [Verdict.EQUAL]
+
+
+@pytest.mark.parametrize(
+    "operand", [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
+)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT id FROM typed WHERE id >= 0 OR id = (SELECT 1 / (min(id) + {}) FROM variants)",
+        "SELECT EXISTS (SELECT 1 / {} FROM typed)",
+        "SELECT i8 > n4::numeric(38,30) FROM typed WHERE i8 * {} < 4",
+    ],
+)
+def test_query_that_postgres_answers_is_not_refused(reference, unsharded_gateway, sql, operand):
+    """These are known issues."""
+    assert list_verdicts(reference, unsharded_gateway, [sql.format(operand)]) == [Verdict.EQUAL]
