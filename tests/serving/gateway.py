@@ -21,7 +21,8 @@ from crossfeed.model.types import get_carried_type, quote_identifier
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
-from crossfeed.serving.wire.server import serve_clients
+from crossfeed.serving.wire.connections import ConnectionRegistry, accept_clients, bind_listeners
+from crossfeed.serving.wire.server import SessionServer
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.testbed.servers.ports import PortReservation
 from tests.waiting import wait_until
@@ -94,8 +95,30 @@ def load_view(database, name, sql, version=1):
     replace_view(database, build_status(name, version), columns, 2, [rows])
 
 
+async def serve_sessions(context, port):
+    """Do the work of a gateway's writer and of one reader in this process, until cancelled."""
+
+    def add_client(client):
+        if key := registry.add_connection():
+            client.setblocking(True)
+            server.start_connection(key, client)
+        else:
+            client.close()
+
+    registry = ConnectionRegistry(context.config.max_connections)
+    server = SessionServer(context, True, registry)
+    registry.cancel_statement = server.cancel_statement
+    try:
+        await asyncio.to_thread(context.analyzers.start_server)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(accept_clients(*bind_listeners("127.0.0.1", port), add_client))
+            tasks.create_task(server.run())
+    finally:
+        context.analyzers.stop_servers()
+
+
 class Gateway:
-    """Runs `serve_clients` in a thread. `confirm_version` may be replaced while it runs."""
+    """Runs `serve_sessions` in a thread. `confirm_version` may be replaced while it runs."""
 
     def __init__(self, directory, **settings):
         self.config = GatewayConfig(**{"threads": 2} | settings)
@@ -118,7 +141,7 @@ class Gateway:
             query_nodes,
             read_head=self.read_head,
         )
-        await serve_clients(context, "127.0.0.1", self.port)
+        await serve_sessions(context, self.port)
 
     async def confirm_version(self, scope):
         pass

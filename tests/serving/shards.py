@@ -12,6 +12,7 @@ from crossfeed.model.addresses import Address
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.planning.runner import StepDeclinedError
 from crossfeed.serving.sharding.client import QueryNodeClient
+from crossfeed.serving.sharding.fragment_requests import FragmentRequests
 from crossfeed.serving.sharding.fragment_server import FragmentServer
 from crossfeed.serving.sharding.fragments import decode_plan
 from crossfeed.serving.sharding.snapshots import SnapshotPool
@@ -33,12 +34,13 @@ class ShardServer:
 
     async def listen(self, network):
         self.server = FragmentServer(self.database)
+        self.requests = FragmentRequests(self.server.run_fragment)
         self.address = await network.listen(Address("127.0.0.1", 0), None, self._handle_message)
         return QueryNodeEntry(self.address, self.shard)
 
     async def _handle_message(self, connection, message, payload):
         if isinstance(message, CancelFragment):
-            return self.server.cancel_fragment(connection, message.attempt_id)
+            return self.requests.cancel_fragment(connection, message.attempt_id)
         if not isinstance(message, RunFragment):
             return self.snapshots.renew_leases(message.snapshot_ids)
         self.fragments.append(message.plan)
@@ -46,7 +48,7 @@ class ShardServer:
             await asyncio.sleep(0.01)
         self.running_count += 1
         try:
-            return await self.server.run_fragment(connection, message, self.snapshots)
+            return await self.requests.run_fragment(connection, message, self.snapshots)
         finally:
             self.running_count -= 1
 

@@ -59,17 +59,6 @@ def test_one_users_short_queries_leave_a_slot_for_another_user(monkeypatch):
             assert not is_admitted(queue, "third")
 
 
-@pytest.mark.parametrize("is_late", [False, True])
-def test_late_write_limits_each_user_to_one_query(monkeypatch, is_late):
-    monkeypatch.setattr("crossfeed.serving.admission._LONG_WRITE_SECONDS", 0 if is_late else float("inf"))
-    queue = AdmissionQueue(4)
-    with queue.hold_slot(Cancellation("mo")):
-        with queue.prefer_writer():
-            assert is_admitted(queue, "mo") != is_late
-            assert is_admitted(queue, "intern")
-        assert is_admitted(queue, "mo")
-
-
 def test_long_queries_are_limited_per_user_and_in_total(monkeypatch):
     monkeypatch.setattr("crossfeed.serving.admission.LONG_QUERY_SECONDS", 0)
     queue = AdmissionQueue(2)

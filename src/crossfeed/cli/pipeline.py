@@ -87,7 +87,7 @@ def _prepare_storage(watcher: "ConfigWatcher", address: Address, shutdown: ExitS
         from crossfeed.cluster.transport.network import describe_bind_error
         from crossfeed.migration.runner import open_readable_storage
         from crossfeed.monitoring.server import bind_server
-        from crossfeed.serving.wire.server import check_listen_address
+        from crossfeed.serving.wire.connections import check_listen_address
         from crossfeed.sources.rate_limit import share_query_budgets
         from crossfeed.storage.file_lock import acquire_file_lock
         from crossfeed.storage.marker import StorageMismatchError, check_marker
@@ -232,13 +232,15 @@ def _load_role(
 
             return lambda node: run_exporter(node, watcher)
         case Role.GATEWAY:
+            from crossfeed.serving.processes.fork_server import ForkServer
             from crossfeed.serving.role import run_gateway
 
-            return lambda node: run_gateway(node, watcher, shard_count > 0)
+            return partial(run_gateway, fork_server=ForkServer(), watcher=watcher, is_sharded=shard_count > 0)
         case Role.QUERY:
+            from crossfeed.serving.processes.fork_server import ForkServer
             from crossfeed.serving.role import run_query_node
 
-            return lambda node: run_query_node(node, shard_count)
+            return partial(run_query_node, fork_server=ForkServer(), shard_count=shard_count)
 
 
 def _exit_on_thread_error(failure: threading.ExceptHookArgs) -> NoReturn:

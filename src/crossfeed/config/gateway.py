@@ -39,11 +39,15 @@ class GatewayConfig(Section):
         allow_plaintext: Allows listening off loopback without a certificate.
         shard_count: The number of shards that query nodes hold. With 0, each gateway holds all rows itself.
         max_gathered_bytes: The uncompressed size of the rows that one query may get from the query nodes.
+        process_count: The reader processes. By default they start on demand, up to one for each core and for
+            each GiB of `memory_limit`.
         threads: The threads that one query may use. Defaults to the number of cores.
         memory_limit: For rows and queries together, as a size or as a share of the machine's memory.
         max_resident_bytes: Further rows are kept on disk. Defaults to half of `memory_limit`.
-        max_concurrent_queries: Further queries of views wait in a queue. Defaults to half of `threads`,
-            and at least 2.
+        max_concurrent_queries: Further queries of views wait in a queue. Defaults to twice the number of
+            readers, and at least half of `threads`.
+        queue_timeout_seconds: How long a query may wait in that queue, or a tenth of it during a lasting
+            overload. 0 means no timeout.
         statement_timeout_seconds: The default of a session's `statement_timeout`. 0 means no timeout.
         transaction_timeout_seconds: How long a transaction may hold its snapshot, which keeps replaced
             rows from being reclaimed.
@@ -57,11 +61,13 @@ class GatewayConfig(Section):
     allow_plaintext: bool = False
     shard_count: int = Field(default=0, ge=0, le=4096)
     max_gathered_bytes: ByteSize = ByteSize(8 * 2**30)
+    process_count: int | None = Field(default=None, ge=1, le=1024)
     threads: int | None = Field(default=None, ge=1)
     memory_limit: str = Field(default="60%", pattern=r"^\d+(\.\d+)? ?(%|[MGT]i?B)$")
     max_resident_bytes: ByteSize | None = None
     max_connections: int = Field(default=500, ge=1)
     max_concurrent_queries: int | None = Field(default=None, ge=1)
+    queue_timeout_seconds: float = Field(default=10.0, ge=0)
     statement_timeout_seconds: float = Field(default=600.0, ge=0)
     transaction_timeout_seconds: float = Field(default=1800.0, gt=0)
 

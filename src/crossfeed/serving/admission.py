@@ -2,9 +2,11 @@
 
 import asyncio
 import concurrent.futures
+import itertools
 import math
 import threading
 import time
+import zlib
 from collections import Counter, deque
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
@@ -13,11 +15,15 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, translate_transient_errors
+from crossfeed.serving.node_state import NodeState, QueueEntry
 
 POLL_INTERVAL_SECONDS = 0.05
 LONG_QUERY_SECONDS = 1.0
 MIN_USER_QUERY_COUNT = 12
-_LONG_WRITE_SECONDS = 4.0  # An ordinary write from S3 on a busy node takes over a second.
+_NODE_POLL_INTERVAL, _WAITER_POLL_INTERVAL = 0.005, 1.0
+_MAX_QUEUE_AGE = 0.25  # The waiters of a paused reader must not keep their turn.
+_MAX_SHARED_WAITER_COUNT = 8
+_OVERLOAD_TIMEOUT_DIVISOR = 10
 _TIME_SLICE_SECONDS = 0.025
 
 ResultT = TypeVar("ResultT")
@@ -110,7 +116,11 @@ class Cancellation:
 
 @dataclass(eq=False)
 class _Request:
-    user_name: str
+    """A lower `priority` goes first."""
+
+    user_id: int
+    priority: float
+    is_first: bool = False
     wakeup: threading.Event = field(default_factory=threading.Event)
     granted_at: float = 0.0
 
@@ -144,38 +154,43 @@ class AdmissionQueue:
     `slot_count` short queries run at once, and one more of a user who has none. A query that has run for
     `LONG_QUERY_SECONDS` frees its slot. All queries of one user have a limit, and those of all users twice
     that. The user with the fewest running queries goes first, and otherwise the order is that of arrival.
+
+    With `node_state`, this holds for the queues of all readers together. Each decides by itself, from the
+    others' entries, so two queries that arrive within microseconds may both get the last slot.
+
+    A query fails after `timeout_seconds` in the queue. Once the queue has not been empty for that long, it
+    is no burst that waiting would absorb, and a tenth of the timeout applies.
     """
 
-    def __init__(self, slot_count: int, max_user_query_count: int | None = None) -> None:
+    def __init__(
+        self,
+        slot_count: int,
+        max_user_query_count: int | None = None,
+        timeout_seconds: float = math.inf,
+        node_state: NodeState | None = None,
+    ) -> None:
         self._lock = threading.Lock()
         self._slot_count = slot_count
         self._max_user_query_count = max_user_query_count or max(2 * slot_count, MIN_USER_QUERY_COUNT)
+        self._timeout_seconds = timeout_seconds
+        self._node_state = node_state
         self._waiting: deque[_Request] = deque()
         self._running: list[_Request] = []
         self._time_slices = _TimeSlices()
-        self._write_start_times: dict[object, float] = {}
-
-    @contextmanager
-    def prefer_writer(self) -> Iterator[None]:
-        """Admit one query per user once the body has run for long. Queries compete with it for the GIL."""
-        self._write_start_times[key := object()] = time.monotonic()
-        try:
-            with self._time_slices.hold_slice():
-                yield
-        finally:
-            del self._write_start_times[key]
-            self._grant_slots()
+        self._was_empty_at = self._rejected_at = -math.inf
 
     @contextmanager
     def hold_slot(self, cancellation: Cancellation, is_continuation: bool = False) -> Iterator[None]:
         """Wait for a slot. A query that has already returned rows (`is_continuation`) goes first."""
-        request = _Request(cancellation.user_name)
-        with self._lock:
-            self._waiting.insert(0 if is_continuation else len(self._waiting), request)
+        now = time.monotonic()
+        request = _Request(zlib.crc32(cancellation.user_name.encode()), -now if is_continuation else now)
         try:
-            self._grant_slots()
+            with self._lock:
+                self._was_empty_at = self._was_empty_at if self._waiting else now
+                self._waiting.insert(0 if is_continuation else len(self._waiting), request)
+                self._grant_slots()
             if not request.granted_at:
-                self._wait_for_slot(request, cancellation)
+                self._wait_for_slot(request, cancellation, math.inf if is_continuation else now)
             cancellation.admitted_at = request.granted_at
             with self._time_slices.hold_slice():
                 yield
@@ -186,33 +201,69 @@ class AdmissionQueue:
                     self._running.remove(request)
                 else:
                     self._waiting.remove(request)
-            self._grant_slots()
-
-    def _wait_for_slot(self, request: _Request, cancellation: Cancellation) -> None:
-        """Waiters notice when a query has become long. In a long queue, each checks less often."""
-        with cancellation.allow_interrupt(request.wakeup.set):
-            while not request.wakeup.wait(POLL_INTERVAL_SECONDS * min(4 + len(self._waiting), 60)):
-                cancellation.raise_if_canceled()
                 self._grant_slots()
 
+    def _wait_for_slot(self, request: _Request, cancellation: Cancellation, arrived_at: float) -> None:
+        """The first waiter notices when a query has become long, or has ended in another reader."""
+        with cancellation.allow_interrupt(request.wakeup.set):
+            while not request.granted_at:
+                first_interval = _NODE_POLL_INTERVAL if self._node_state else POLL_INTERVAL_SECONDS
+                request.wakeup.wait(first_interval if request.is_first else _WAITER_POLL_INTERVAL)
+                request.wakeup.clear()
+                cancellation.raise_if_canceled()
+                with self._lock:
+                    if request.is_first and not request.granted_at:
+                        self._grant_slots()
+                    if not request.granted_at:
+                        self._check_timeout(time.monotonic() - arrived_at)
+
+    def _check_timeout(self, waited_seconds: float) -> None:
+        now, timeout = time.monotonic(), self._timeout_seconds
+        is_overloaded = now - self._was_empty_at > timeout or now - self._rejected_at < timeout
+        if waited_seconds > (timeout / _OVERLOAD_TIMEOUT_DIVISOR if is_overloaded else timeout):
+            self._rejected_at = now
+            raise SqlError(
+                SqlState.INSUFFICIENT_RESOURCES,
+                f"the server is overloaded: the query has waited {waited_seconds:.1f} s for other queries",
+                "repeat it later, add cores or gateways, or raise gateway.queue_timeout_seconds",
+            )
+
     def _grant_slots(self) -> None:
-        with self._lock:
-            while self._waiting and (request := self._choose_request()):
+        if self._waiting:
+            for request in self._choose_requests():
                 self._waiting.remove(request)
                 self._running.append(request)
                 request.granted_at = time.monotonic()
                 request.wakeup.set()
+        if self._waiting and not (first := self._waiting[0]).is_first:
+            first.is_first = True
+            first.wakeup.set()
+        if self._node_state:
+            waiting = itertools.islice(self._waiting, _MAX_SHARED_WAITER_COUNT)
+            self._node_state.write_queue(list(map(_get_entry, self._running)), list(map(_get_entry, waiting)))
 
-    def _choose_request(self) -> _Request | None:
-        long_before = time.monotonic() - LONG_QUERY_SECONDS
-        short_count = sum(request.granted_at > long_before for request in self._running)
-        if short_count > self._slot_count or len(self._running) >= 2 * self._max_user_query_count:
-            return None
-        counts = Counter(request.user_name for request in self._running)
-        request = min(self._waiting, key=lambda request: counts[request.user_name])
-        write_started_at = min(self._write_start_times.copy().values(), default=math.inf)
-        has_capacity = (
-            short_count < self._slot_count and time.monotonic() - write_started_at < _LONG_WRITE_SECONDS
-        )
-        user_limit = self._max_user_query_count if has_capacity else 1
-        return request if counts[request.user_name] < user_limit else None
+    def _choose_requests(self) -> list[_Request]:
+        """Return this process's share of the waiters that can start now."""
+        now, state = time.monotonic(), self._node_state
+        others = state.read_other_queues(now - _MAX_QUEUE_AGE) if state else []
+        running = [*map(_get_entry, self._running), *(entry for entry in others if entry[2])]
+        short_count = sum(granted_at > now - LONG_QUERY_SECONDS for _, _, granted_at in running)
+        if short_count > self._slot_count:
+            return []
+        counts, chosen = Counter(entry[0] for entry in running), []
+        waiters: list[tuple[float, float, _Request | None]]
+        waiters = [(request.user_id, request.priority, request) for request in self._waiting]
+        waiters += ((user_id, priority, None) for user_id, priority, granted_at in others if not granted_at)
+        while waiters and short_count <= self._slot_count and counts.total() < 2 * self._max_user_query_count:
+            user_id, _, request = waiter = min(waiters, key=lambda item: (counts[item[0]], item[1]))
+            if counts[user_id] >= (self._max_user_query_count if short_count < self._slot_count else 1):
+                break
+            waiters.remove(waiter)
+            counts[user_id] += 1
+            short_count += 1
+            chosen += [request] if request else []
+        return chosen
+
+
+def _get_entry(request: _Request) -> QueueEntry:
+    return request.user_id, request.priority, request.granted_at

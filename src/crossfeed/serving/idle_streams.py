@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from typing import Protocol
 
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
+from crossfeed.serving.node_state import ReaderField
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.instance import measure_memory
 
@@ -20,7 +21,7 @@ class StreamOwner(Protocol):
 
 
 class IdleStreams:
-    """A quarter of `memory_limit` is theirs. Thread-safe.
+    """A quarter of `memory_limit` is theirs, in all readers together. Thread-safe.
 
     A sorted result also keeps the memory of one query slot in DuckDB. So while DuckDB uses more than a
     quarter, there are no more streams than slots.
@@ -39,7 +40,8 @@ class IdleStreams:
         try:
             yield
         finally:
-            self._readers.pop(reader, None)
+            if self._readers.pop(reader, None) is not None:
+                self._database.node_state.own[ReaderField.IDLE_STREAM_COUNT] = len(self._list_streams())
 
     def is_over_limit(self, reader: StreamOwner) -> bool:
         """Return whether `reader` must move its stream to disk. The most recently used ones stay."""
@@ -51,16 +53,21 @@ class IdleStreams:
             cancellation.raise_if_canceled()
             time.sleep(POLL_INTERVAL_SECONDS)
 
+    def _list_streams(self) -> list[tuple[StreamOwner, str]]:
+        return [item for item in self._readers.copy().items() if item[0].has_running_stream]
+
     def _find_excess(self) -> dict[StreamOwner, str]:
-        items = [item for item in self._readers.copy().items() if item[0].has_running_stream]
+        items = self._list_streams()
         limits = self._database.query_limits
         max_count = max(limits.unspillable_bytes // _STREAM_BYTES, 1)
+        total_count = int(self._database.node_state.compute_total(ReaderField.IDLE_STREAM_COUNT, len(items)))
         if (
-            limits.slot_count < min(len(items), max_count)
-            and self._measure_duckdb() > limits.unspillable_bytes
+            limits.large_query_count < min(total_count, max_count)
+            and self._measure_duckdb() > limits.unspillable_bytes * len(items) / total_count
         ):
-            max_count = limits.slot_count
-        return dict(items[:-max_count])
+            max_count = limits.large_query_count
+        kept_count = max_count * len(items) // max(total_count, 1)  # Each reader keeps its share.
+        return dict(items[: max(len(items) - kept_count, 0)])
 
     def _measure_duckdb(self) -> float:
         if time.monotonic() - self._measured_at > _MEASUREMENT_INTERVAL:

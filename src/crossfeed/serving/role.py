@@ -1,42 +1,82 @@
-"""The gateway and query node processes."""
+"""The writer process of a gateway or of a query node."""
 
 import asyncio
 import itertools
-from collections.abc import Awaitable, Callable
+import time
+from collections.abc import Awaitable, Callable, Collection, Coroutine
 from contextlib import suppress
+from dataclasses import dataclass, field
 from functools import partial
+from typing import Any
 
 from crossfeed.cluster.configuration.reload import ConfigWatcher
 from crossfeed.cluster.runtime.node import CoordinatorLink, Node, retry_transient_errors
 from crossfeed.cluster.transport.connection import Connection
 from crossfeed.cluster.transport.messages import GatewayReport, HeadRead, Message, ReadHead, ViewReport
-from crossfeed.cluster.transport.network import describe_bind_error
+from crossfeed.cluster.transport.network import Network, describe_bind_error
 from crossfeed.model.errors import ConfigError, TransientError
-from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
+from crossfeed.serving.context import SnapshotConfirmation
+from crossfeed.serving.node_state import NodeField
+from crossfeed.serving.processes import messages
+from crossfeed.serving.processes.client_router import ClientRouter
+from crossfeed.serving.processes.fork_server import ForkServer
+from crossfeed.serving.processes.messages import ReaderSettings, Root
+from crossfeed.serving.processes.pool import ReaderPool, ReaderProcess
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sharding.query_node import QueryNode
 from crossfeed.serving.sharding.served_views import ServedViews
 from crossfeed.serving.sql.egress import read_egress
 from crossfeed.serving.store.build_reports import build_served_report
 from crossfeed.serving.store.checkpoints import remove_other_directories
-from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.follower import Follower
+from crossfeed.serving.store.instance import choose_process_count, get_row_bytes, read_memory_limit
 from crossfeed.serving.store.version_bounds import UpperBoundWriter
 from crossfeed.serving.store.view_state import SnapshotScope
-from crossfeed.serving.warmup import compile_serving_kernels
-from crossfeed.serving.wire.server import check_listen_address, serve_clients
+from crossfeed.serving.store.view_store import ViewStore
+from crossfeed.serving.warmup import compile_store_kernels
+from crossfeed.serving.wire.connections import (
+    accept_clients,
+    bind_listeners,
+    check_listen_address,
+    is_loopback_host,
+)
 from crossfeed.storage.definition_records import REQUEST_FENCE_KEY
 from crossfeed.storage.file_lock import acquire_file_lock
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.records import read_view_snapshot
+from crossfeed.storage.serving_records import QueryNodeEntry
 
 _PIN_CHECK_INTERVAL = 1.0
 _REQUEST_POLL_INTERVAL = 1.0
-_RESTART_CHECK_INTERVAL = 5.0
 _STATUS_REPORT_INTERVAL = 0.25
+_CLOCK_UPDATE_INTERVAL = 0.05
 
 
-async def run_gateway(node: Node, watcher: ConfigWatcher, is_sharded: bool) -> None:
+@dataclass(frozen=True)
+class _ViewSource:
+    """What keeps a gateway's views current. Clients are refused until `wait_until_loaded` has returned."""
+
+    receive_report: Callable[[ViewReport], None]
+    confirm_version: Callable[[SnapshotScope], Coroutine[None, None, SnapshotConfirmation | None]]
+    get_metadata_error: Callable[[], TransientError | None]
+    build_report: Callable[[], GatewayReport] = lambda: GatewayReport({})
+    wait_until_loaded: Callable[[], Awaitable[None]] = field(default=partial(asyncio.sleep, 0))
+
+
+class _SharedQueryNodeClient(QueryNodeClient):
+    """Leases the served versions. Each reader has a client of its own, for its queries."""
+
+    def __init__(self, network: Network, pool: ReaderPool) -> None:
+        super().__init__(network)
+        self._pool = pool
+
+    def set_nodes(self, entries: Collection[QueryNodeEntry]) -> None:
+        if entries != self._entries:
+            self._pool.publisher.set_roots({Root.QUERY_NODES: entries})
+        super().set_nodes(entries)
+
+
+async def run_gateway(node: Node, fork_server: ForkServer, watcher: ConfigWatcher, is_sharded: bool) -> None:
     """Serve SQL clients, from the query nodes if `is_sharded`, and otherwise from a copy of all rows."""
     config, address, metadata = node.config, node.listen_address, node.storage.metadata
     check_listen_address(config.gateway, address.host)
@@ -46,38 +86,29 @@ async def run_gateway(node: Node, watcher: ConfigWatcher, is_sharded: bool) -> N
     acquire_file_lock(config.local_directory / f"{name}.lock", "another gateway")
     if config.metadata is None and is_sharded:
         acquire_file_lock(config.local_directory / "gateway.lock", "a gateway without shards", is_shared=True)
-    database = _open_database(node, name)
-    create_context = partial(ReaderContext, config.gateway, database, partial(read_egress, metadata))
+    pool, store = _open_store(
+        node,
+        fork_server,
+        name,
+        serves_clients=True,
+        allows_anonymous=is_loopback_host(address.host),
+        is_sharded=is_sharded,
+        needs_confirmation=not is_exclusive,
+    )
     guard = PipelineGuard(node.storage)
 
     if is_sharded:
         committed = await retry_transient_errors(lambda: asyncio.to_thread(read_view_snapshot, metadata))
-        client = QueryNodeClient(node.network)
-        views = ServedViews(database, metadata, client, committed, guard)
-        create_context = partial(create_context, views.confirm_version, client)
+        client = _SharedQueryNodeClient(node.network, pool)
+        views = ServedViews(store, metadata, client, committed, guard)
         await retry_transient_errors(views.refresh_views)
-        await asyncio.gather(
-            views.run(),
-            client.run(),
-            _serve_views(
-                node,
-                watcher,
-                create_context,
-                views.receive_report,
-                lambda: GatewayReport({}),
-                lambda: views.refresh_error,
-            ),
-            asyncio.to_thread(compile_serving_kernels, database),
-        )
+        source = _ViewSource(views.receive_report, views.confirm_version, lambda: views.refresh_error)
+        await asyncio.gather(views.run(), client.run(), _serve_views(node, watcher, pool, store, source))
         return
 
     async def follow_views() -> None:
-        await asyncio.to_thread(compile_serving_kernels, database)
+        await asyncio.to_thread(compile_store_kernels, store.buffer_pool)
         await follower.run()
-
-    async def confirm_version(scope: SnapshotScope) -> SnapshotConfirmation | None:
-        withhold_outdated_views = await follower.wait_for_committed_versions(metadata, scope)
-        return lambda views: upper_bounds.cover_snapshot(withhold_outdated_views(views))
 
     def build_report() -> GatewayReport:
         return GatewayReport(
@@ -86,24 +117,28 @@ async def run_gateway(node: Node, watcher: ConfigWatcher, is_sharded: bool) -> N
             unreadable_object_names=follower.list_unreadable_objects(),
         )
 
-    upper_bounds = UpperBoundWriter(metadata)
-    follower = Follower(database, node.storage.objects, is_exclusive, guard=guard)
+    async def wait_until_loaded() -> None:
+        """Meanwhile, clients choose another gateway. The only one accepts them, and fails their queries."""
+        if not is_exclusive:
+            await asyncio.gather(follower.wait_until_loaded(), pool.wait_until_ready())
+
+    follower = Follower(store, node.storage.objects, is_exclusive, guard=guard)
     await retry_transient_errors(lambda: follower.read_committed_records(metadata))
+    source = _ViewSource(
+        follower.receive_report,
+        partial(follower.wait_for_committed_versions, metadata),
+        lambda: None if is_exclusive else follower.metadata_error,
+        build_report,
+        wait_until_loaded,
+    )
     await asyncio.gather(
         follow_views(),
         follower.poll_committed_records(metadata),
-        _serve_views(
-            node,
-            watcher,
-            partial(create_context, None if is_exclusive else confirm_version),
-            follower.receive_report,
-            build_report,
-            lambda: None if is_exclusive else follower.metadata_error,
-        ),
+        _serve_views(node, watcher, pool, store, source),
     )
 
 
-async def run_query_node(node: Node, shard_count: int) -> None:
+async def run_query_node(node: Node, fork_server: ForkServer, shard_count: int) -> None:
     if not shard_count:
         raise ConfigError(
             "a query node needs gateway.shard_count",
@@ -113,50 +148,67 @@ async def run_query_node(node: Node, shard_count: int) -> None:
         with suppress(ConfigError):
             acquire_file_lock(node.config.local_directory / f"{name}.lock", "another query node", timeout=0)
             break
-    await QueryNode(node, _open_database(node, name), shard_count).run()
+    await QueryNode(node, *_open_store(node, fork_server, name), shard_count).run()
 
 
-def _open_database(node: Node, locked_name: str) -> QueryDatabase:
+def _open_store(
+    node: Node, fork_server: ForkServer, locked_name: str, **reader_options: bool
+) -> tuple[ReaderPool, ViewStore]:
+    config, pipeline_id = node.config.gateway, node.storage.pipeline_id
     cache_directory = node.config.local_directory / "cache" / locked_name
-    checkpoint_name = f"checkpoints-{node.storage.pipeline_id}"
-    remove_other_directories(cache_directory, [checkpoint_name])
-    return QueryDatabase(node.config.gateway, cache_directory, checkpoint_name)
+    remove_other_directories(cache_directory, [checkpoint_name := f"checkpoints-{pipeline_id}"])
+    settings = ReaderSettings(
+        config.model_copy(update={"users": {}}),  # They are a root, since they can change.
+        node.config.cluster,
+        pipeline_id,
+        cache_directory,
+        choose_process_count(config),
+        **reader_options,
+    )
+    pool, row_bytes = ReaderPool(fork_server, settings), get_row_bytes(config, read_memory_limit(config))
+    return pool, ViewStore(cache_directory, row_bytes, pool.publisher.set_roots, checkpoint_name)
 
 
 def _serve_views(
-    node: Node,
-    watcher: ConfigWatcher,
-    create_context: Callable[..., ReaderContext],
-    receive_report: Callable[[ViewReport], None],
-    build_report: Callable[[], GatewayReport],
-    get_metadata_error: Callable[[], TransientError | None],
+    node: Node, watcher: ConfigWatcher, pool: ReaderPool, store: ViewStore, source: _ViewSource
 ) -> Awaitable[object]:
     async def handle_message(connection: Connection, message: Message, payload: bytes) -> None:
         assert isinstance(message, ViewReport)
-        receive_report(message)
+        source.receive_report(message)
+
+    def handle_reader_message(reader: ReaderProcess, message: Any) -> Awaitable[Any] | None:
+        match message:
+            case SnapshotScope():
+                return source.confirm_version(message)
+            case messages.RaiseUpperBounds(ranks):
+                return asyncio.to_thread(upper_bounds.cover_ranks, ranks)
+            case ReadHead():
+                return link.request(message, HeadRead)
+            case messages.ReadEgress():
+                return asyncio.to_thread(read_egress, node.storage.metadata)
+        return router.handle_message(message)
 
     async def report_pins() -> None:
         last_report = None
         while True:
             await asyncio.sleep(_PIN_CHECK_INTERVAL)
-            if (report := build_report()) != last_report:
+            if (report := source.build_report()) != last_report:
                 link.notify(last_report := report)
 
     async def report_served_views() -> None:
         while True:
-            views = context.database.get_latest_views()
-            error = get_metadata_error()
-            for server in context.analyzers.list_servers():
-                if problem := server.find_problem():
-                    error = TransientError(f"its PostgreSQL server {problem}")
-            link.notify(build_served_report(node.listen_address, views, error))
+            error = (
+                TransientError(problem) if (problem := pool.find_problem()) else source.get_metadata_error()
+            )
+            link.notify(build_served_report(node.listen_address, store.get_latest_views(), error))
             await asyncio.sleep(_STATUS_REPORT_INTERVAL * node.config.polling_scale)
 
-    async def restart_servers() -> None:
+    async def share_clock() -> None:
         while True:
-            await asyncio.sleep(_RESTART_CHECK_INTERVAL)
-            for server in context.analyzers.list_servers():
-                await asyncio.to_thread(server.restart_if_ended)
+            pool.state.values[NodeField.CLOCK_OFFSET] = node.clock.get_time() - time.monotonic()
+            # With a metadata file, the coordinator is on this machine.
+            pool.state.values[NodeField.IS_TIME_KNOWN] = node.clock.has_sample or node.config.metadata is None
+            await asyncio.sleep(_CLOCK_UPDATE_INTERVAL)
 
     async def follow_requests() -> None:
         """Read the users again after each apply, also without a connection to a coordinator."""
@@ -169,25 +221,26 @@ def _serve_views(
                     await asyncio.to_thread(watcher.reload_secrets)
             await asyncio.sleep(_REQUEST_POLL_INTERVAL)
 
-    async def accept_clients() -> None:
+    async def serve_clients() -> None:
         try:
-            await serve_clients(context, *node.listen_address, watcher.subscribe)
+            listeners = bind_listeners(*node.listen_address)
+            await source.wait_until_loaded()
+            await asyncio.gather(*(accept_clients(listener, router.add_client) for listener in listeners))
         except OSError as error:
             raise describe_bind_error(node.listen_address, error) from None
 
-    link = CoordinatorLink(node, handle_message, build_report)
-    context = create_context(
-        read_head=lambda shard_id: link.request(ReadHead(shard_id), HeadRead),
-        get_time=node.clock.get_time,
-        # With a metadata file, the coordinator is on this machine.
-        is_time_known=lambda: node.clock.has_sample or node.config.metadata is None,
-    )
+    link = CoordinatorLink(node, handle_message, source.build_report)
+    upper_bounds = UpperBoundWriter(node.storage.metadata)
+    router = ClientRouter(pool, node.config.gateway.max_connections)
+    pool.handle_message, pool.handle_exit = handle_reader_message, router.remove_reader
+    watcher.subscribe(lambda config: pool.publisher.set_roots({Root.USERS: config.gateway.users}))
     return asyncio.gather(
+        pool.run(),
         link.run(),
         link.synchronize_clock(),
+        share_clock(),
         report_pins(),
         report_served_views(),
-        restart_servers(),
         follow_requests(),
-        accept_clients(),
+        serve_clients(),
     )

@@ -12,24 +12,31 @@ from crossfeed.model.stored_view import Dimension, StoredView
 from crossfeed.serving.scan import kernel, pruning
 from crossfeed.serving.scan.requests import Aggregate, Call
 from crossfeed.serving.scan.scan import Scan
+from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.packed_strings import gather_strings, pack_strings, unpack_strings
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
 
 
-def compile_serving_kernels(database: QueryDatabase) -> None:
+def compile_store_kernels(pool: BufferPool) -> StoredTable:
+    """Compile those that apply versions, and return the table that they were run on."""
     compile_kernels()
     view = StoredView.from_flat_relation("rows", 1, [Column("number", "BIGINT"), Column("text", "VARCHAR")])
     view = replace(view, dimensions=(Dimension(view.fact, "left", ("number",), ("number",)),))
-    table, numbers = StoredTable(database.buffer_pool, view), np.arange(128)
+    table, numbers = StoredTable(pool, view), np.arange(128)
     rows = pa.table({"id0": numbers, "c0": numbers << 32, "c1": pa.array(["text"] * 128, pa.large_string())})
     for start in range(0, len(rows), 16):  # Eight segments are merged.
         table.apply_delta({"rows": RelationDelta(None, [rows.slice(start, 16)])})
     table.apply_delta({"rows": RelationDelta(rows, [rows])})
-    number = InputColumn(0, "number")
+    unpack_strings(pack_strings(gather_strings([pa.array(["00"], pa.large_string())], numbers[:1])))
+    table.freeze_version()
+    return table
+
+
+def compile_serving_kernels(database: QueryDatabase) -> None:
+    table, number = compile_store_kernels(database.buffer_pool), InputColumn(0, "number")
     scan = Scan(database.scan_context, table.freeze_version(), [Call("{0} > {1}", (number, Call("0")), ">")])
     scan.aggregate_rows([number], [Aggregate("count")])
-    unpack_strings(pack_strings(gather_strings([pa.array(["00"], pa.large_string())], numbers[:1])))
     numerics = pa.array(["1"], pa.large_string())
     build_sort_keys(round_numerics(divide_numerics(numerics, numerics), pa.array([0], pa.int32())))
     matrix, vector = np.empty((0, 3), np.int64), np.empty(0, np.int64)

@@ -1,33 +1,37 @@
 """Interrupts queries that are canceled or past their timeout, or that use the writer's memory."""
 
 import asyncio
+import itertools
 import math
+import mmap
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-
-import psutil
+from pathlib import Path
 
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.errors import build_sql_error
+from crossfeed.serving.node_state import NodeField, ReaderField
 from crossfeed.serving.store.database import QueryDatabase
-from crossfeed.serving.store.instance import has_exceeded_memory, measure_memory, read_default_memory_limit
+from crossfeed.serving.store.instance import measure_memory, read_default_memory_limit
 
 _MIN_GROWTH_BYTES = 2**30
 _TOLERANCE_BYTES = 2**26
+_IDLE_POLLS_PER_MEASUREMENT = 10
 
 
 @dataclass
 class _MemoryUsage:
-    """The process's memory during one query."""
+    """The memory of all readers, and of the query's own, during one query."""
 
     initial_bytes: int
+    initial_own_bytes: float
     peak_counted_bytes: float = 0
 
 
 class MemoryGrowthLimit:
-    """Cancels queries by the memory of the process, most of which DuckDB does not count.
+    """Cancels queries by the memory of the readers, most of which DuckDB does not count.
 
     The size alone would also fail every query of a node whose key indexes have outgrown `memory_limit`.
     Memory is not measured by query. So the last one that started before the growth is canceled first, and
@@ -43,14 +47,21 @@ class MemoryGrowthLimit:
         self._bytes_at_cancellation: int | None = None
 
     def check_queries(
-        self, cancellations: Sequence[Cancellation], process_bytes: int, counted_bytes: float = 0
+        self, cancellations: Sequence[Cancellation], used_bytes: int, counted_bytes: float = 0
     ) -> None:
-        """`counted_bytes` is the part of `process_bytes` that DuckDB limits itself, by spilling."""
-        used_bytes = process_bytes - self._database.buffer_pool.count_resident_bytes()
+        """`used_bytes` is the memory of all readers. DuckDB limits `counted_bytes` of it, by spilling."""
+        state = self._database.node_state
+        process_bytes = used_bytes + state.values[NodeField.WRITER_BYTES]
+        own_bytes = state.own[ReaderField.PRIVATE_BYTES]
         keys = [(item, item.admitted_at) for item in cancellations]
         self._usages = {
-            key: self._usages.get(key) or _MemoryUsage(used_bytes) for key in keys if key[1] < math.inf
+            key: self._usages.get(key) or _MemoryUsage(used_bytes, own_bytes)
+            for key in keys
+            if key[1] < math.inf
         }
+        state.own[ReaderField.GROWTH_BYTES] = max(
+            [0, *(own_bytes - usage.initial_own_bytes for usage in self._usages.values())]
+        )
         candidates = []
         for (cancellation, _), usage in self._usages.items():
             # The allocator returns freed memory to the system only later.
@@ -58,7 +69,7 @@ class MemoryGrowthLimit:
             has_grown = used_bytes - usage.initial_bytes > self._max_growth
             if has_grown and process_bytes > self._get_process_limit(usage):
                 candidates.append(cancellation)
-        if not candidates:
+        if not (candidates and state.has_maximum(ReaderField.GROWTH_BYTES)):
             self._bytes_at_cancellation = None
         elif self._bytes_at_cancellation is None:
             self._bytes_at_cancellation = used_bytes
@@ -82,14 +93,21 @@ class MemoryGrowthLimit:
         cancellation.cancel_statement(build_sql_error("out of memory", cause))
 
 
+def measure_private_memory(process_id: int | str = "self") -> int:
+    """Return the resident bytes that are neither in the shared heap nor in a file. Raises OSError."""
+    _, resident, shared, *_ = map(int, Path(f"/proc/{process_id}/statm").read_bytes().split())
+    return (resident - shared) * mmap.PAGESIZE
+
+
 async def watch_queries(
     database: QueryDatabase, list_cancellations: Callable[[], Sequence[Cancellation]]
 ) -> None:
-    """When memory is short, the query that has held its slot for the longest is canceled."""
-    process = psutil.Process()
-    growth_limit = MemoryGrowthLimit(database, read_default_memory_limit())
+    """The limits are for all readers together. The one that uses the most cancels a query of its own."""
+    state, growth_limit = database.node_state, MemoryGrowthLimit(database, read_default_memory_limit())
+    # Of these, the pages that a reader has not written to are shared with the other readers.
+    initial_bytes = measure_private_memory()
     with database.open_cursor() as cursor:
-        while True:
+        for number in itertools.count():
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             database.resume_backends()
             database.scan_context.evaluation.interrupt_canceled()
@@ -97,11 +115,22 @@ async def watch_queries(
             for cancellation in cancellations:
                 cancellation.interrupt_if_canceled()
             oldest = min(cancellations, key=lambda item: item.admitted_at, default=None)
-            if oldest and time.monotonic() - oldest.admitted_at > POLL_INTERVAL_SECONDS:
+            is_busy = oldest and time.monotonic() - oldest.admitted_at > POLL_INTERVAL_SECONDS
+            if is_busy or number % _IDLE_POLLS_PER_MEASUREMENT == 0:
                 with suppress(OSError):  # Clients may hold every file descriptor.
-                    process_bytes = process.memory_info().rss
-                    growth_limit.check_queries(cancellations, process_bytes, measure_memory(cursor))
-                if has_exceeded_memory(cursor, database.query_limits):
-                    oldest.cancel_statement(
-                        build_sql_error("out of memory", "the query's state cannot be spilled to disk")
-                    )
+                    state.own[ReaderField.PRIVATE_BYTES] = measure_private_memory() - initial_bytes
+            if not (oldest and is_busy):
+                state.own[ReaderField.GROWTH_BYTES : ReaderField.UNSPILLABLE_BYTES + 1] = 0
+                continue
+            reader_bytes = initial_bytes + int(state.readers[:, ReaderField.PRIVATE_BYTES].sum())
+            duckdb_bytes = state.compute_total(ReaderField.DUCKDB_BYTES, measure_memory(cursor))
+            growth_limit.check_queries(cancellations, reader_bytes, duckdb_bytes)
+            # DuckDB does not enforce this limit itself.
+            unspillable_bytes = state.compute_total(
+                ReaderField.UNSPILLABLE_BYTES, measure_memory(cursor, "ALLOCATOR")
+            )
+            is_exceeded = unspillable_bytes > database.query_limits.unspillable_bytes
+            if is_exceeded and state.has_maximum(ReaderField.UNSPILLABLE_BYTES):
+                oldest.cancel_statement(
+                    build_sql_error("out of memory", "the query's state cannot be spilled to disk")
+                )

@@ -11,7 +11,7 @@ from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import StoredView
 from crossfeed.serving.sharding import served_views
 from crossfeed.serving.sharding.client import QueryNodeClient
-from crossfeed.serving.store.version_bounds import UpperBoundWriter
+from crossfeed.serving.store.version_bounds import UpperBoundCache, UpperBoundWriter
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.records import (
     CATALOG_KEY,
@@ -65,7 +65,7 @@ def connection(gateway, metadata, tmp_path):
     """A session of the sharded gateway. The other has shown version 2, which is not served yet."""
 
     async def confirm_version(scope):
-        return UpperBoundWriter(metadata).cover_snapshot
+        return UpperBoundCache(UpperBoundWriter(metadata).cover_ranks).cover_snapshot
 
     gateway.confirm_version = confirm_version
     with (

@@ -12,7 +12,7 @@ from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.row_errors import ErrorSample, RowError, ViewErrors
 from crossfeed.serving.sql.egress import EgressRow
-from crossfeed.serving.wire.server import check_listen_address
+from crossfeed.serving.wire.connections import check_listen_address
 from tests.serving.gateway import DUCKDB_OPTIONS, FREIGHT_SQL, Gateway, build_status, load_view
 
 USERS = {"mo": {"password": "pässword ½"}, "intern": {"password": "other", "views": ["freight"]}}

@@ -3,13 +3,13 @@
 import asyncio
 import os
 import re
+from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 import pyarrow as pa
 
-from crossfeed.cluster.transport.connection import Connection
-from crossfeed.cluster.transport.messages import Done, FragmentDone, FragmentRows, RunFragment
+from crossfeed.cluster.transport.messages import FragmentDone, FragmentRows, RunFragment
 from crossfeed.model.deltas import get_data_name
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError, SqlState, limit_nesting, translate_query_errors
@@ -17,12 +17,12 @@ from crossfeed.serving.planning.plan import QueryPlan
 from crossfeed.serving.planning.runner import StepDeclinedError
 from crossfeed.serving.scan.evaluation import CursorPool
 from crossfeed.serving.sharding.fragments import DECLINED_STATE, decode_plan, list_queries
-from crossfeed.serving.sharding.snapshots import SnapshotMissingError, SnapshotPool
 from crossfeed.serving.sql.access import check_query
 from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.sql.templates.fallback_runner import FALLBACK_FUNCTION
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.instance import QUERY_NICENESS
+from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.watchdog import watch_queries
 from crossfeed.serving.wire.chunks import VECTOR_ROW_COUNT, read_chunk
 from crossfeed.storage.encoding import compress_table
@@ -38,6 +38,9 @@ _OPERAND = re.compile(
     f"|{_QUOTED_TEXT.pattern}"
 )
 
+RowSender = Callable[[FragmentRows], Coroutine[None, None, object]]
+"""Returns once the gateway has stored the rows."""
+
 
 class FragmentServer:
     """Must be created in the event loop."""
@@ -49,37 +52,28 @@ class FragmentServer:
         self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "fragment", os.nice, (QUERY_NICENESS,))
         self._checked_shapes: SizedCache[bool] = SizedCache(_CHECKED_SHAPE_BYTES)
         self._loop = asyncio.get_running_loop()
-        self._running: dict[tuple[Connection, int], Cancellation] = {}
+        self._running: set[Cancellation] = set()
 
     async def run(self) -> None:
-        await watch_queries(self._database, lambda: list(self._running.values()))
+        await watch_queries(self._database, lambda: list(self._running))
 
     async def run_fragment(
-        self, connection: Connection, request: RunFragment, snapshots: SnapshotPool
+        self, request: RunFragment, version: TableVersion, send_rows: RowSender
     ) -> FragmentDone:
-        key = (connection, request.attempt_id)
-        self._running[key] = cancellation = Cancellation(request.user_name)
-        future = self._executor.submit(self._execute_request, connection, request, snapshots, cancellation)
-        future.add_done_callback(lambda _: self._running.pop(key))
+        """Cancelling this cancels the query."""
+        self._running.add(cancellation := Cancellation(request.user_name))
+        future = self._executor.submit(self._execute_request, request, version, send_rows, cancellation)
+        future.add_done_callback(lambda _: self._running.remove(cancellation))
         try:
             return await asyncio.wrap_future(future)
         finally:
-            # The handler is cancelled when the gateway's connection closes.
-            self.cancel_fragment(*key)
-
-    def cancel_fragment(self, connection: Connection, attempt_id: int) -> None:
-        if cancellation := self._running.get((connection, attempt_id)):
             cancellation.cancel_statement(SqlError(SqlState.QUERY_CANCELED, "the gateway canceled the query"))
 
     def _execute_request(
-        self,
-        connection: Connection,
-        request: RunFragment,
-        snapshots: SnapshotPool,
-        cancellation: Cancellation,
+        self, request: RunFragment, version: TableVersion, send_rows: RowSender, cancellation: Cancellation
     ) -> FragmentDone:
         try:
-            versions = {request.view_name: snapshots.get_version(request.view_name, request.snapshot_id)}
+            versions = {request.view_name: version}
             with (
                 self._database.query_queue.hold_slot(cancellation),
                 translate_query_errors(),
@@ -97,11 +91,9 @@ class FragmentServer:
                     return FragmentDone("complete", _encode_rows(request, columns))
                 query.register_tables()
                 relation = cursor.sql(sql)
-                return FragmentDone("complete", self._send_rows(connection, request, relation, cancellation))
+                return FragmentDone("complete", self._send_rows(send_rows, request, relation, cancellation))
         except StepDeclinedError as error:
             return FragmentDone("failed", error=(DECLINED_STATE, str(error.step_index), None))
-        except SnapshotMissingError as error:
-            return FragmentDone("lost" if error.is_lost else "unavailable")
         except SqlError as error:
             if error.state == SqlState.CANNOT_CONNECT_NOW:  # A replica may be able to answer.
                 return FragmentDone("unavailable")
@@ -116,7 +108,7 @@ class FragmentServer:
 
     def _send_rows(
         self,
-        connection: Connection,
+        send_rows: RowSender,
         request: RunFragment,
         relation: duckdb.DuckDBPyRelation,
         cancellation: Cancellation,
@@ -128,7 +120,7 @@ class FragmentServer:
                 rows = _encode_rows(request, pa.Table.from_batches(batches, reader.schema).columns)
                 if is_last:
                     return rows
-                cancellation.wait_for_coroutine(connection.request(rows, Done), self._loop)
+                cancellation.wait_for_coroutine(send_rows(rows), self._loop)
 
 
 def _remove_literals(sql: str) -> str:

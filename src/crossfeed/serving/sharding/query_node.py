@@ -1,4 +1,4 @@
-"""The query node process: one shard of every view, at the versions that the coordinator chooses."""
+"""A query node's writer: one shard of every view, at the versions that the coordinator chooses."""
 
 import asyncio
 import logging
@@ -20,11 +20,13 @@ from crossfeed.cluster.transport.messages import (
 )
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import split_partitions
-from crossfeed.serving.sharding.fragment_server import FragmentServer
+from crossfeed.serving.processes.fragment_router import FragmentRouter
+from crossfeed.serving.processes.pool import ReaderPool
+from crossfeed.serving.sharding.fragment_requests import FragmentRequests
 from crossfeed.serving.sharding.snapshots import SnapshotPool
-from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.follower import Follower
-from crossfeed.serving.warmup import compile_serving_kernels
+from crossfeed.serving.store.view_store import ViewStore
+from crossfeed.serving.warmup import compile_store_kernels
 from crossfeed.storage.serving_records import QueryShard
 
 _REPORT_INTERVAL = 1.0
@@ -41,11 +43,12 @@ class _HeldShard:
 class QueryNode:
     """Reads neither the sources nor the metadata store's view records. Must be created in the event loop."""
 
-    def __init__(self, node: Node, database: QueryDatabase, shard_count: int) -> None:
+    def __init__(self, node: Node, pool: ReaderPool, database: ViewStore, shard_count: int) -> None:
         self._node = node
         self._database = database
         self._shard_count = shard_count
-        self._server = FragmentServer(database)
+        self._pool = pool
+        self._server = FragmentRequests(FragmentRouter(pool).run_fragment)
         self._held: _HeldShard | None = None
         self._is_assigned = asyncio.Event()
         self._address = node.listen_address
@@ -59,13 +62,14 @@ class QueryNode:
         )
         await asyncio.gather(
             self._link.run(),
-            self._server.run(),
+            self._pool.run(),
             self._follow_shards(),
             self._run_periodic_tasks(),
         )
 
     async def _follow_shards(self) -> None:
-        await asyncio.to_thread(compile_serving_kernels, self._database)
+        await asyncio.to_thread(compile_store_kernels, self._database.buffer_pool)
+        await self._pool.wait_until_ready()
         while await self._is_assigned.wait():
             assert self._held is not None
             await self._held.follower.run()
@@ -106,7 +110,8 @@ class QueryNode:
 
     def _hold_shard(self, shard: QueryShard) -> _HeldShard:
         _logger.info("holding %s", shard)
-        snapshots = SnapshotPool(self._database)
+        # As roots, earlier versions are not sent again with each fragment.
+        snapshots = SnapshotPool(self._database, self._pool.publisher.set_roots)
 
         async def publish_version(view_name: str) -> None:
             snapshots.hold_latest_version(view_name)

@@ -16,19 +16,18 @@ import msgspec
 
 from crossfeed.cluster.transport.messages import ViewReport
 from crossfeed.model.errors import TransientError
+from crossfeed.model.status import ViewStatus
 from crossfeed.serving.context import SnapshotConfirmation
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, QueryNodeClient
 from crossfeed.serving.store.build_reports import BuildReports, build_unserved_status
 from crossfeed.serving.store.database import (
-    QueryDatabase,
-    ViewState,
-    ViewStates,
     list_snapshot_ids,
     select_served_builds,
 )
 from crossfeed.serving.store.stored_table import StoredTable
 from crossfeed.serving.store.version_bounds import NO_RANK, get_committed_ranks, get_published_ranks
-from crossfeed.serving.store.view_state import SnapshotScope
+from crossfeed.serving.store.view_state import SnapshotScope, ViewState, ViewStates
+from crossfeed.serving.store.view_store import ViewStore
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot
@@ -55,7 +54,7 @@ class ServedViews:
 
     def __init__(
         self,
-        database: QueryDatabase,
+        database: ViewStore,
         metadata: MetadataStore,
         client: QueryNodeClient,
         committed: ViewSnapshot,
@@ -104,32 +103,22 @@ class ServedViews:
         committed = get_committed_ranks(await asyncio.to_thread(read_view_snapshot, self._metadata))
         required = {name: min(rank, committed.get(name, rank)) for name, rank in upper_bounds.items()}
 
-        def list_behind(views: ViewStates) -> list[str]:
-            return [
-                name
-                for name, rank in get_published_ranks(views).items()
-                if rank < required.get(name, NO_RANK)
-            ]
-
-        def withhold_views(views: ViewStates) -> ViewStates:
-            cause = "the query nodes are behind a gateway that holds all rows"
-            return {
-                **views,
-                **{
-                    name: ViewState(build_unserved_status(name, cause, [self._served[name]]))
-                    for name in list_behind(views)
-                },
-            }
-
         deadline = time.monotonic() + UNAVAILABLE_TIMEOUT
         # A stale view, which has a message, would only delay the queries of the others.
         while time.monotonic() < deadline and not all(
-            views[name].status.message for name in list_behind(views) if not scope or scope.can_read(name)
+            views[name].status.message
+            for name in _list_behind(required, views)
+            if not scope or scope.can_read(name)
         ):
             await asyncio.sleep(_CATCH_UP_POLL_INTERVAL)
             await self.refresh_views()
             views = self._database.get_latest_views()
-        return withhold_views
+        cause = "the query nodes are behind a gateway that holds all rows"
+        statuses = {
+            name: build_unserved_status(name, cause, filter(None, [self._served.get(name)]))
+            for name in required
+        }
+        return partial(_withhold_views, required, statuses)
 
     async def run(self) -> None:
         while True:
@@ -208,3 +197,13 @@ class ServedViews:
         else:
             table = StoredTable(self._database.buffer_pool, record.stored_view)
             self._database.publish_version(status, table.freeze_version())
+
+
+def _list_behind(required: VersionRanks, views: ViewStates) -> list[str]:
+    return [name for name, rank in get_published_ranks(views).items() if rank < required.get(name, NO_RANK)]
+
+
+def _withhold_views(
+    required: VersionRanks, statuses: Mapping[str, ViewStatus], views: ViewStates
+) -> ViewStates:
+    return {**views, **{name: ViewState(statuses[name]) for name in _list_behind(required, views)}}

@@ -2,12 +2,12 @@
 
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from crossfeed.model.status import SnapshotId
-from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.stored_table import TableVersion
+from crossfeed.serving.store.view_store import ViewStore
 
 _INITIAL_LEASE_DURATION = 4.0
 _RENEWED_LEASE_DURATION = 10.0
@@ -27,9 +27,14 @@ class _Snapshot:
 
 
 class SnapshotPool:
-    """Thread-safe."""
+    """Thread-safe. `share_versions` gets each version when it is added, and None when it is released."""
 
-    def __init__(self, database: QueryDatabase) -> None:
+    def __init__(
+        self,
+        database: ViewStore,
+        share_versions: Callable[[dict[SnapshotId, TableVersion | None]], None] = lambda versions: None,
+    ) -> None:
+        self._share_versions = share_versions
         self._database = database
         self._lock = threading.Lock()
         self._snapshots: dict[SnapshotId, _Snapshot] = {}
@@ -38,7 +43,9 @@ class SnapshotPool:
         """Call this after each change of the view."""
         if latest := self._get_latest(view_name):
             with self._lock:
-                self._snapshots.setdefault(latest[0], _Snapshot(latest[1], time.monotonic()))
+                if latest[0] not in self._snapshots:
+                    self._snapshots[latest[0]] = _Snapshot(latest[1], time.monotonic())
+                    self._share_versions({latest[0]: latest[1]})
                 self.renew_leases([latest[0]], _INITIAL_LEASE_DURATION)
 
     def renew_leases(
@@ -52,7 +59,11 @@ class SnapshotPool:
         for view_name in self._database.get_latest_views():
             self.hold_latest_version(view_name)
         with self._lock:
-            self._snapshots = {key: item for key, item in self._snapshots.items() if item.expires_at >= now}
+            if expired := dict.fromkeys(
+                key for key, item in self._snapshots.items() if item.expires_at < now
+            ):
+                self._snapshots = {key: item for key, item in self._snapshots.items() if key not in expired}
+                self._share_versions(expired)
 
     def get_version(self, view_name: str, snapshot_id: SnapshotId) -> TableVersion:
         """Raises SnapshotMissingError."""

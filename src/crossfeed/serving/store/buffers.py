@@ -1,11 +1,12 @@
 """Immutable arrays that move to disk when they do not all fit in memory.
 
 The files are not memory-mapped, because the operating system could then drop a page and read it again
-unchecked. An array enters memory in one place, where its checksum is verified, so a scan of resident arrays
-verifies nothing (journal/decisions/serving/serving-store.md). A scan that holds an array keeps it valid
-through an eviction.
+unchecked. An array enters shared memory in one place, where its checksum is verified, so a scan of resident
+arrays verifies nothing (journal/decisions/serving/serving-store.md). A scan that holds an array keeps it
+valid through an eviction.
 """
 
+import os
 import secrets
 import threading
 import time
@@ -21,6 +22,8 @@ import pyarrow as pa
 from crossfeed.columnar.arrays import get_array, view_buffer
 from crossfeed.columnar.checksum import compute_checksum
 from crossfeed.model.errors import LocalDiskError, report_corruption
+from crossfeed.serving.store.shared_memory import allocate_shared, share_array
+from crossfeed.serving.store.sharing import UsageCounter, call_owner, republish
 from crossfeed.storage.encoding import deserialize_table, serialize_table
 
 _EVICTED_SHARE = 0.05  # Of the limit, beyond the excess, so that the next reads need no eviction.
@@ -29,6 +32,10 @@ _USE_HALF_LIFE_SECONDS = 600.0
 
 def _compute_checksum(data: pa.Buffer) -> int:
     return compute_checksum(view_buffer(data, np.dtype(np.uint8), 0, data.size), 0)
+
+
+def _attach_address(array: pa.Array) -> tuple[pa.Array, int]:
+    return array, array.buffers()[-1].address
 
 
 class BufferPool:
@@ -59,7 +66,7 @@ class BufferPool:
     def add_resident(self, buffer: "Buffer", array: pa.Array) -> tuple[pa.Array, int]:
         with self._lock:
             if buffer.resident is None:
-                buffer.resident = (array, array.buffers()[-1].address)
+                buffer.resident = _attach_address(array)
                 if not buffer.is_pinned:
                     self._resident.add(buffer)
                     self._resident_bytes += buffer.size
@@ -94,6 +101,8 @@ class BufferPool:
                 buffer.resident = buffer.resident if keeps_array else None
                 self._resident.remove(buffer)
                 self._resident_bytes -= buffer.size
+        if not keeps_array:
+            republish(buffer)
 
 
 class BufferGroup:
@@ -112,10 +121,11 @@ class BufferFile(NamedTuple):
     size: int
 
 
-class Buffer:
-    """An unsliced array, given as such or as a file in the pool's directory. The file is deleted with it."""
+class Buffer(UsageCounter):
+    """An unsliced array, given as such or as a file in the pool's directory. The file is deleted with it.
 
-    __slots__ = ("__weakref__", "_file", "group", "is_pinned", "resident", "size", "use_count")
+    A reader's replica has no group and no file. It asks the writer for an array that is not resident.
+    """
 
     def __init__(self, group: BufferGroup, contents: pa.Array | BufferFile) -> None:
         self.resident: tuple[pa.Array, int] | None = None
@@ -127,7 +137,23 @@ class Buffer:
             self.size = contents.size
         else:
             self.size = contents.get_total_buffer_size()
-            group.pool.add_resident(self, contents)
+            group.pool.add_resident(self, share_array(contents))
+
+    def __getstate__(self) -> tuple[pa.Array | None, int]:
+        resident = self.resident
+        return resident[0] if resident else None, self.size
+
+    def __setstate__(self, state: tuple[pa.Array | None, int]) -> None:
+        array, self.size = state
+        self.resident = None if array is None else _attach_address(array)
+        self.use_count, self.is_pinned, self._file = 0, True, None
+
+    def take_usage(self) -> int:
+        use_count, self.use_count = self.use_count, 0
+        return use_count
+
+    def add_usage(self, usage: int) -> None:
+        self.use_count += usage
 
     def __del__(self) -> None:
         if self.resident and not self.is_pinned:
@@ -142,12 +168,16 @@ class Buffer:
     def load_array(self) -> tuple[pa.Array, int]:
         """Return the array and the address of its values. Raises CacheCorruptionError."""
         self.use_count += 1
-        if resident := self.resident:
-            return resident
-        pool = self.group.pool
-        with suppress(LocalDiskError):  # The writer reports it.
-            pool.evict_buffers()
-        return pool.add_resident(self, self._read_file())
+        return self.resident or _attach_address(call_owner(self, Buffer._make_resident))
+
+    def _make_resident(self) -> pa.Array:
+        if not (resident := self.resident):
+            pool = self.group.pool
+            with suppress(LocalDiskError):  # The writer reports it.
+                pool.evict_buffers()
+            resident = pool.add_resident(self, self._read_file())
+            republish(self)
+        return resident[0]
 
     def pin_array(self) -> int:
         """Keep the array in memory, outside the pool's limit. Return the address of its values."""
@@ -174,8 +204,10 @@ class Buffer:
 
     def _read_file(self) -> pa.Array:
         assert self._file is not None
-        with suppress(OSError), pa.OSFile(str(self.directory / self._file.name)) as file:
-            if _compute_checksum(data := file.read_buffer()) == self._file.checksum:
+        with suppress(OSError), (self.directory / self._file.name).open("rb") as file:
+            data = pa.py_buffer(contents := allocate_shared(os.fstat(file.fileno()).st_size, np.uint8))
+            file.readinto(contents.data)
+            if _compute_checksum(data) == self._file.checksum:
                 return get_array(deserialize_table(data), "values")
         self.group.is_damaged = True
         raise report_corruption(self.directory)

@@ -13,8 +13,8 @@ from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.model.spans import record_span
 from crossfeed.serving.store.build_reports import BuildReports, build_unserved_status, get_rank
 from crossfeed.serving.store.checkpoints import StoreCheckpoint, get_checkpoint_name
-from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.table_replica import TableReplica
+from crossfeed.serving.store.view_store import ViewStore
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 from crossfeed.storage.records import ViewRecord
 
@@ -36,7 +36,7 @@ class BuildFollower(BuildReports):
 
     def __init__(
         self,
-        database: QueryDatabase,
+        database: ViewStore,
         store: ObjectStore,
         record: ViewRecord,
         is_only_gateway: bool,
@@ -112,7 +112,7 @@ class BuildFollower(BuildReports):
                 self._load_table(record)
                 self._publish_replica()
             else:
-                with record_span("apply", record.manifest.name), self._database.query_queue.prefer_writer():
+                with record_span("apply", record.manifest.name):
                     self._replica.advance_to(record)
                     self._publish_replica()
             self.errors.set_error(None)

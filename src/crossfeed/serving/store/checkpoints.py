@@ -28,6 +28,7 @@ from crossfeed.model.partitions import PartitionRange
 from crossfeed.serving.store.buffers import Buffer, BufferFile, BufferGroup
 from crossfeed.serving.store.delete_bitmaps import PAGE_SIZE, DeletedRows
 from crossfeed.serving.store.segments import ColumnChunk, ColumnSegment, WordChunk
+from crossfeed.serving.store.shared_memory import copy_to_shared
 from crossfeed.serving.store.stored_table import StoredTable, TableVersion
 from crossfeed.storage.encoding import deserialize_table, encode_header, read_header, serialize_table
 from crossfeed.storage.object_store import LocalObjectStore
@@ -210,7 +211,7 @@ class StoreCheckpoint:
     def _restore_chunk(self, saved: _SavedChunk, buffers: BufferGroup) -> ColumnChunk:
         chunk = ColumnChunk(self._restore_buffer(saved.file, buffers))
         if saved.zones is not None:
-            zones = np.frombuffer(saved.zones, np.int64).reshape(-1, 2).copy()
+            zones = copy_to_shared(np.frombuffer(saved.zones, np.int64).reshape(-1, 2))
             chunk = WordChunk(chunk.buffer, zones, saved.has_nulls, saved.width)
         chunk.buffer.use_count = saved.use_count
         chunk.block_index = saved.index_file and self._restore_buffer(saved.index_file, buffers)

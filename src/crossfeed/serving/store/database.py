@@ -5,17 +5,17 @@ DuckDB stores no rows. Its catalog has each view's columns, so that queries can 
 rows and positions of one version, so they all change under the lock that begins snapshots.
 """
 
-import threading
-from collections.abc import Mapping
+import math
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import duckdb
 
 from crossfeed.config.gateway import GatewayConfig
-from crossfeed.model.errors import ConfigError
-from crossfeed.model.status import SnapshotId, ViewStatus
+from crossfeed.model.status import SnapshotId
 from crossfeed.model.types import quote_identifier
-from crossfeed.serving.admission import AdmissionQueue, Cancellation
+from crossfeed.serving.admission import MIN_USER_QUERY_COUNT, AdmissionQueue, Cancellation
+from crossfeed.serving.node_state import NodeState
 from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.scan.local_query import LocalQuery
 from crossfeed.serving.scan.plan import ScanContext
@@ -23,18 +23,19 @@ from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.sql.postgres.server import PostgresServer
 from crossfeed.serving.sql.templates.fallback_runner import register_fallback, register_zone_offsets
 from crossfeed.serving.sql.templates.result_sizes import register_size_check
-from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.instance import (
     QUERY_NICENESS,
     create_spill_directory,
     get_query_limits,
+    get_row_bytes,
     open_cursor,
     open_expression_database,
     open_instance,
     read_system_catalog,
 )
 from crossfeed.serving.store.stored_table import TableVersion
-from crossfeed.serving.store.view_state import ViewState, ViewStates
+from crossfeed.serving.store.view_state import ViewStates
+from crossfeed.serving.store.view_store import ViewChanges, ViewStore
 
 _MIN_CALL_BYTES = 256 * 2**20
 _UNPLANNED_READ_ERROR = "error('this use of a view is not supported')"
@@ -53,21 +54,30 @@ def select_served_builds(view_names: Mapping[int, str]) -> dict[int, str]:
     return {build: name for build, name in view_names.items() if spellings[fold_case(name)] == name}
 
 
-class QueryDatabase:
-    """Thread-safe."""
+class QueryDatabase(ViewStore):
+    """Thread-safe. A reader process has the `node_state`, and calls `wait_for_updates` before each read."""
 
     def __init__(
-        self, config: GatewayConfig, cache_directory: Path, checkpoint_name: str = "checkpoints"
+        self,
+        config: GatewayConfig,
+        cache_directory: Path,
+        node_state: NodeState | None = None,
+        wait_for_updates: Callable[[], None] = lambda: None,
     ) -> None:
-        self.checkpoint_directory = cache_directory / checkpoint_name
-        self.cache_directory = cache_directory
+        self.node_state = node_state or NodeState()
+        self._wait_for_updates = wait_for_updates
         self._instance = open_instance(config, cache_directory)
         self._fallback_server = PostgresServer(cache_directory / "fallback", config.postgres_directory)
         self.fallback_runner = register_fallback(self._instance, self._fallback_server)
         self.system_catalog = read_system_catalog(self._instance)
-        self.query_limits = limits = get_query_limits(self._instance, config)
-        self.query_queue = AdmissionQueue(limits.slot_count)
-        self.buffer_pool = BufferPool(cache_directory / "segments", limits.row_bytes)
+        self.query_limits = limits = get_query_limits(self._instance, config, len(self.node_state.readers))
+        self.query_queue = AdmissionQueue(
+            limits.slot_count,
+            max(2 * limits.large_query_count, limits.slot_count, MIN_USER_QUERY_COUNT),
+            config.queue_timeout_seconds or math.inf,
+            node_state,
+        )
+        super().__init__(cache_directory, get_row_bytes(config, limits.total_bytes), self._declare_views)
         self._expression_database = open_expression_database(limits)
         for instance in (self._instance, self._expression_database):
             register_zone_offsets(instance, self._fallback_server)
@@ -79,35 +89,11 @@ class QueryDatabase:
             limits.thread_count,
             QUERY_NICENESS,
             limits.memory_bytes,
-            limits.slot_count,
+            math.ceil(limits.large_query_count / limits.process_count),
         )
-        self._views: ViewStates = {}
-        self._lock = threading.Lock()
-
-    def set_status(self, status: ViewStatus) -> None:
-        """Declare a view, or update the status of one whose rows have not changed."""
-        with self._lock:
-            self._views = {**self._views, status.name: ViewState(status, self._get_table(status.name))}
-
-    def publish_version(self, status: ViewStatus, table: TableVersion) -> None:
-        with self._lock:
-            old_table = self._get_table(status.name)
-            if old_table is None or old_table.view.columns != table.view.columns:
-                columns = (
-                    f"NULL::{item.type} AS {quote_identifier(item.name)}" for item in table.view.columns
-                )
-                query = f"SELECT {', '.join(columns)} WHERE {_UNPLANNED_READ_ERROR}"
-                self._instance.execute(f"CREATE OR REPLACE VIEW {_qualify_name(status.name)} AS {query}")
-            self._views = {**self._views, status.name: ViewState(status, table)}
-
-    def remove_view(self, name: str) -> None:
-        """Remove the view `name`, if it exists. Open transactions keep it."""
-        with self._lock:
-            self._instance.execute(f"DROP VIEW IF EXISTS {_qualify_name(name)}")
-            self._views = {key: state for key, state in self._views.items() if key != name}
 
     def close(self) -> None:
-        """Release DuckDB. `serve_clients` must have returned."""
+        """Release DuckDB. `SessionServer.run` must have returned."""
         self.scan_context.executor.shutdown()
         self._expression_database.close()
         self._instance.close()
@@ -130,10 +116,12 @@ class QueryDatabase:
         return self._instance.cursor()
 
     def get_latest_views(self) -> ViewStates:
+        self._wait_for_updates()
         return self._views
 
     def begin_snapshot(self, cursor: duckdb.DuckDBPyConnection) -> ViewStates:
         """Begin a read-only transaction on `cursor`, and return the views' states in it."""
+        self._wait_for_updates()
         with self._lock:
             cursor.execute("BEGIN TRANSACTION READ ONLY")
             return self._views
@@ -151,15 +139,17 @@ class QueryDatabase:
             self.scan_context, cursor, versions, functions, time_zone, cancellation.raise_if_canceled
         )
 
-    def _get_table(self, view_name: str) -> TableVersion | None:
-        if state := self._views.get(view_name):
-            return state.table
-        for name in self._views:
-            if fold_case(name) == fold_case(view_name):
-                raise ConfigError(
-                    f"the view names {name!r} and {view_name!r} differ only in case", "rename one of them"
+    def _declare_views(self, changes: ViewChanges) -> None:
+        for name, state in sorted(changes.items(), key=lambda item: item[1] is not None):
+            old_table = old_state.table if (old_state := self._views.get(name)) else None
+            if state is None:
+                self._instance.execute(f"DROP VIEW IF EXISTS {_qualify_name(name)}")
+            elif (table := state.table) and (not old_table or old_table.view.columns != table.view.columns):
+                columns = (
+                    f"NULL::{item.type} AS {quote_identifier(item.name)}" for item in table.view.columns
                 )
-        return None
+                query = f"SELECT {', '.join(columns)} WHERE {_UNPLANNED_READ_ERROR}"
+                self._instance.execute(f"CREATE OR REPLACE VIEW {_qualify_name(name)} AS {query}")
 
 
 def _qualify_name(view_name: str) -> str:

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from crossfeed.columnar.arrays import Indexes, Mask
 from crossfeed.serving.store.dictionary import grow_array
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, BLOCKS_PER_SEGMENT, ColumnSegment
+from crossfeed.serving.store.shared_memory import allocate_shared, copy_to_shared
 
 PAGE_SIZE = BLOCK_ROW_COUNT // 8
 
@@ -37,7 +38,7 @@ class DeletedRows(NamedTuple):
 
     def copy_used_pages(self, spare_count: int = 0) -> "DeletedRows":
         blocks, page_table = np.flatnonzero(self.page_table), np.zeros_like(self.page_table)
-        pages = np.zeros((1 + len(blocks) + spare_count, PAGE_SIZE), np.uint8)
+        pages = allocate_shared((1 + len(blocks) + spare_count, PAGE_SIZE), np.uint8)
         page_table[blocks] = np.arange(1, 1 + len(blocks))
         pages[1 : 1 + len(blocks)] = self.pages[self.page_table[blocks]]
         return DeletedRows(page_table, pages)
@@ -81,4 +82,5 @@ class DeleteBitmaps:
 
     def freeze_version(self) -> DeletedRows:
         self._frozen_count = self._page_count
-        return self.current._replace(page_table=self.current.page_table.copy())
+        page_table, pages = self.current  # The slice is a new object, so readers get its new pages.
+        return DeletedRows(copy_to_shared(page_table), pages[: self._page_count])

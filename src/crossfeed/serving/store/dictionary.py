@@ -23,16 +23,20 @@ from crossfeed.columnar.arrays import (
 )
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.serving.store.hash_table import HashTable, hash_keys
+from crossfeed.serving.store.shared_memory import allocate_shared
 from crossfeed.serving.store.words import NULL_WORD, Words
 
 _MIN_DIRECT_LENGTH, _MAX_DIRECT_ENTRIES_PER_ROW = 100, 4
 
 
-def grow_array(array: np.ndarray, length: int, fill_value: int | None = None) -> np.ndarray:
+def grow_array(
+    array: np.ndarray, length: int, fill_value: int | None = None, is_shared: bool = False
+) -> np.ndarray:
     """Return `array`, or a copy with spare capacity if it is shorter than `length`."""
     if length <= len(array):
         return array
-    grown = np.empty((length + length // 2, *array.shape[1:]), array.dtype)
+    shape = (length + length // 2, *array.shape[1:])
+    grown = allocate_shared(shape, array.dtype) if is_shared else np.empty(shape, array.dtype)
     grown[: len(array)] = array
     if fill_value is not None:
         grown[len(array) :] = fill_value
@@ -50,13 +54,13 @@ class _AppendOnlyColumn:
         start, end = len(self.array), len(self.array) + len(values)
         if is_variable_width(values.type):
             offsets, data = get_offsets_and_data(values)
-            self._offsets = grow_array(self._offsets, end + 1)
+            self._offsets = grow_array(self._offsets, end + 1, is_shared=True)
             self._offsets[start : end + 1] = offsets - offsets[0] + self._offsets[start]
             buffers, data = [self._offsets[: end + 1]], data[offsets[0] : offsets[-1]]
             start, end = self._offsets[start], self._offsets[end]
         else:
             buffers, data = [], get_values(values)
-        self._data = grow_array(self._data, end)
+        self._data = grow_array(self._data, end, is_shared=True)
         self._data[start:end] = data
         self.byte_count += data.nbytes
         self.array = build_array(values.type, [*buffers, self._data[:end]], None)

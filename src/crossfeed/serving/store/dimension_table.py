@@ -23,6 +23,8 @@ from crossfeed.model.stored_view import Dimension
 from crossfeed.model.types import get_arrow_type
 from crossfeed.serving.store.dictionary import Dictionary, grow_array
 from crossfeed.serving.store.segments import Encoding
+from crossfeed.serving.store.shared_memory import allocate_shared
+from crossfeed.serving.store.sharing import SharedObject
 from crossfeed.serving.store.words import NULL_WORD, Words
 
 _MIN_GARBAGE_LENGTH = 64
@@ -39,7 +41,7 @@ class FurtherMatches:
 
 
 @dataclass(frozen=True, eq=False)
-class DimensionVersion:
+class DimensionVersion(SharedObject):
     """Unsigned arrays by entry.
 
     Attributes:
@@ -211,7 +213,7 @@ def _copy_on_write(array: np.ndarray, length: int, indexes: Indexes, values: np.
     """Return `array` with `length` elements and with `values` at `indexes`, as a copy if that differs."""
     if len(array) == length and np.array_equal(array[indexes], values):
         return array
-    result = np.zeros(length, values.dtype)
+    result = allocate_shared(length, values.dtype)
     result[: len(array)] = array[:length]
     result[indexes] = values
     return result

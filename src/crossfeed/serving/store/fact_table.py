@@ -38,6 +38,7 @@ from crossfeed.serving.store.segments import (
     WordChunk,
     build_chunk,
 )
+from crossfeed.serving.store.sharing import SharedObject, UsageCounter
 from crossfeed.serving.store.words import Words, encode_words
 
 _MAX_SEGMENT_COUNT = 2**32 // MAX_SEGMENT_ROW_COUNT
@@ -56,16 +57,27 @@ def choose_thread_count(row_count: int) -> int:
     return min(row_count // (2 * MAX_SEGMENT_ROW_COUNT), count_cores(), _MAX_THREAD_COUNT)
 
 
-@dataclass
-class FilterCounts:
+@dataclass(eq=False)
+class FilterCounts(UsageCounter):
     """How many scans have filtered each column by range and by equality. A lost update is harmless."""
 
     ranges: Counter[int] = field(default_factory=Counter)
     lookups: Counter[int] = field(default_factory=Counter)
 
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        """A replica starts from zero."""
+        return FilterCounts, ()
+
+    def take_usage(self) -> Counter[int]:
+        ranges, self.ranges = self.ranges, Counter()
+        return ranges.copy()
+
+    def add_usage(self, usage: Counter[int]) -> None:
+        self.ranges.update(usage)
+
 
 @dataclass(frozen=True, eq=False)
-class FactVersion:
+class FactVersion(SharedObject):
     """The columns of a segment are those of `encodings`, and then the row's key."""
 
     segments: tuple[ColumnSegment, ...]

@@ -26,9 +26,10 @@ from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.store.build_follower import BuildFollower
 from crossfeed.serving.store.build_reports import build_unserved_status, mark_stale
 from crossfeed.serving.store.checkpoints import get_checkpoint_name, remove_other_directories
-from crossfeed.serving.store.database import QueryDatabase, select_served_builds
+from crossfeed.serving.store.database import select_served_builds
 from crossfeed.serving.store.version_bounds import NO_RANK, get_committed_ranks
 from crossfeed.serving.store.view_state import SnapshotScope, ViewState, ViewStates
+from crossfeed.serving.store.view_store import ViewStore
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.pipeline_guard import PipelineGuard
@@ -60,7 +61,7 @@ class Follower:
 
     def __init__(
         self,
-        database: QueryDatabase,
+        database: ViewStore,
         objects: ObjectStore,
         is_only_gateway: bool,
         partitions: PartitionRange = ALL_PARTITIONS,
@@ -86,6 +87,7 @@ class Follower:
         self._view_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._served_ranks: dict[str, tuple[int, int]] = {}
         self._polled_ranks: deque[VersionRanks] = deque(maxlen=_MAX_STATUS_POLL_COUNT)
+        self._shared_read: tuple[float, asyncio.Task[ViewSnapshot]] | None = None
         self._served_changed = asyncio.Condition()
         self._barrier_builds: dict[str, set[int]] = defaultdict(set)
         self._swap_deadlines: dict[int, float] = defaultdict(lambda: time.monotonic() + _SWAP_TIMEOUT)
@@ -186,7 +188,7 @@ class Follower:
         Other views may still be behind, and a removed build has no committed version, so the query's
         snapshot must pass through the result.
         """
-        committed = await self.read_committed_records(metadata)
+        committed = await asyncio.shield(self._read_records_since(metadata, time.monotonic()))
         ranks = get_committed_ranks(committed)
         scope = scope or SnapshotScope(frozenset(ranks))
 
@@ -200,6 +202,26 @@ class Follower:
         if not scope.view_names.isdisjoint(list_awaited_views()):
             raise TransientError("this gateway is behind the committed version", "Use another gateway.")
         return partial(_withhold_outdated_views, committed, ranks)
+
+    async def wait_until_loaded(self) -> None:
+        """Return once each view that is now published is served, has an error, or has been replaced."""
+        builds = {build for build, item in self._builds.items() if item.report.record.version is not None}
+        while followers := [self._builds[build] for build in builds & self._builds.keys()]:
+            if all(item.served or item.errors.message for item in followers):
+                return
+            await asyncio.sleep(_BUILD_POLL_INTERVAL)
+
+    async def _read_records_since(self, metadata: MetadataStore, earliest_start: float) -> ViewSnapshot:
+        """Concurrent confirmations share a read, so their number does not slow down the writer."""
+        while not self._shared_read or self._shared_read[0] < earliest_start:
+            if self._shared_read and not self._shared_read[1].done():
+                await asyncio.wait([self._shared_read[1]])
+            else:
+                self._shared_read = (
+                    time.monotonic(),
+                    asyncio.create_task(self.read_committed_records(metadata)),
+                )
+        return await self._shared_read[1]
 
     def _should_wait(self, name: str, scope: SnapshotScope) -> bool:
         if name in scope.view_names or not scope.can_read(name):

@@ -34,6 +34,7 @@ QUERY_NICENESS = 5
 """That of the pools, which one query can occupy. Their threads take the GIL, so with a higher value one that
 waits for a core would stall the process."""
 _SPILL_DIRECTORY_NAME = "spill"
+_MEMORY_LIMIT_PER_PROCESS = 2**30
 
 
 @dataclass(frozen=True)
@@ -50,22 +51,24 @@ class SystemCatalog:
 
 @dataclass(frozen=True)
 class QueryLimits:
-    """What queries may use.
+    """What the queries of all readers may use together.
 
     Attributes:
         slot_count: How many queries of views run at once.
+        large_query_count: How many of them are expected to use `memory_bytes`.
         memory_bytes: The memory beyond which one query's sorts and hash tables spill to disk.
         unspillable_bytes: The total for state that cannot spill, such as that of `list` and `median`.
-        row_bytes: The memory for the views' rows.
         total_bytes: `memory_limit`.
+        process_count: How many readers the node may have.
     """
 
     slot_count: int
+    large_query_count: int
     memory_bytes: int
     unspillable_bytes: int
-    row_bytes: int
     thread_count: int
     total_bytes: int
+    process_count: int
 
 
 def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDBPyConnection:
@@ -105,6 +108,7 @@ def _create_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.Duc
         Optimizer.SAFE,
         ":memory:",
         allow_community_extensions=False,
+        async_threads=0,  # By default there are four for each core, and only spilling reads files.
         temp_directory=str(cache_directory / _SPILL_DIRECTORY_NAME),
         **({"threads": config.threads} if config.threads else {}),
     )
@@ -130,17 +134,40 @@ def read_system_catalog(instance: duckdb.DuckDBPyConnection) -> SystemCatalog:
     )
 
 
-def get_query_limits(instance: duckdb.DuckDBPyConnection, config: GatewayConfig) -> QueryLimits:
-    """Return limits that leave half of the memory to rows, and a share of the cores to the writer."""
+def get_query_limits(
+    instance: duckdb.DuckDBPyConnection, config: GatewayConfig, process_count: int
+) -> QueryLimits:
+    """Return limits that leave half of the memory to rows.
+
+    Sessions are not spread evenly over the readers, so it takes more slots than readers to keep all busy.
+    """
     [(thread_count, memory_bytes)] = instance.execute(
         "SELECT system.current_setting('threads'), "
         "parse_formatted_bytes(system.current_setting('memory_limit'))"
     ).fetchall()
-    slot_count = config.max_concurrent_queries or max(2, thread_count // 2)
-    row_bytes = memory_bytes // 2 if config.max_resident_bytes is None else config.max_resident_bytes
+    large_count = config.max_concurrent_queries or max(2, thread_count // 2)
+    slot_count = config.max_concurrent_queries or max(large_count, 2 * process_count)
     return QueryLimits(
-        slot_count, memory_bytes // 4 // slot_count, memory_bytes // 4, row_bytes, thread_count, memory_bytes
+        slot_count,
+        large_count,
+        memory_bytes // 4 // large_count,
+        memory_bytes // 4,
+        thread_count,
+        memory_bytes,
+        process_count,
     )
+
+
+def get_row_bytes(config: GatewayConfig, memory_bytes: int) -> int:
+    return memory_bytes // 2 if config.max_resident_bytes is None else config.max_resident_bytes
+
+
+def choose_process_count(config: GatewayConfig) -> int:
+    """Return how many readers a node may have. Each needs some hundred megabytes for its caches."""
+    with duckdb.connect(config={"async_threads": 0}) as database:  # It knows a cgroup's limit.
+        [(thread_count,)] = database.execute("SELECT current_setting('threads')").fetchall()
+    affordable_count = read_memory_limit(config) // _MEMORY_LIMIT_PER_PROCESS
+    return config.process_count or max(min(count_cores(), thread_count, affordable_count), 1)
 
 
 def open_expression_database(limits: QueryLimits) -> duckdb.DuckDBPyConnection:
@@ -157,10 +184,19 @@ def open_expression_database(limits: QueryLimits) -> duckdb.DuckDBPyConnection:
     """)
 
 
-@cache
+def read_memory_limit(config: GatewayConfig) -> int:
+    return _resolve_memory_limit(config.memory_limit)
+
+
 def read_default_memory_limit() -> int:
     """Return 80% of the memory of the machine, or of the cgroup."""
-    with open_private_database() as database:
+    return _resolve_memory_limit("80%")
+
+
+@cache
+def _resolve_memory_limit(text: str) -> int:
+    with duckdb.connect(config={"threads": 1, "async_threads": 0}) as database:
+        database.execute(f"SET memory_limit = {quote_literal(text)}")
         sql = "SELECT parse_formatted_bytes(current_setting('memory_limit'))"
         return int(database.execute(sql).fetchall()[0][0])
 
@@ -172,11 +208,6 @@ def measure_memory(cursor: duckdb.DuckDBPyConnection, tag_pattern: str = "%") ->
         return float(cursor.execute(sql).fetchall()[0][0])
     except duckdb.OutOfMemoryException:
         return math.inf
-
-
-def has_exceeded_memory(cursor: duckdb.DuckDBPyConnection, limits: QueryLimits) -> bool:
-    """Return whether state that cannot spill is past its limit, which DuckDB does not enforce itself."""
-    return measure_memory(cursor, "ALLOCATOR") > limits.unspillable_bytes
 
 
 def open_cursor(instance: duckdb.DuckDBPyConnection) -> duckdb.DuckDBPyConnection:

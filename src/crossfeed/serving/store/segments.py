@@ -4,11 +4,12 @@ A row's *address* is its segment's number times `MAX_SEGMENT_ROW_COUNT`, plus it
 Zone maps, indexes, delete bitmaps and the kernel all work on *blocks* of `BLOCK_ROW_COUNT` rows.
 """
 
+import threading
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cached_property
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -27,6 +28,8 @@ from crossfeed.serving.store.packed_words import (
     summarize_zones,
     unpack_words,
 )
+from crossfeed.serving.store.shared_memory import allocate_shared
+from crossfeed.serving.store.sharing import SharedObject, call_owner, republish
 from crossfeed.serving.store.words import NULL_WORD, Words, decode_words, encode_words
 
 BLOCKS_PER_SEGMENT = 512
@@ -34,6 +37,7 @@ MAX_SEGMENT_ROW_COUNT = BLOCK_ROW_COUNT * BLOCKS_PER_SEGMENT
 # Few queries read documents and attachments, so those start on disk.
 _MAX_RESIDENT_VALUE_BYTES, _MIN_EVICTED_BYTES = 4096, 1 << 20
 _PADDING_SIZE = 7
+_BUILD_LOCKS = [threading.Lock() for _ in range(61)]
 
 ColumnValues: TypeAlias = Words | pa.Array
 """Words or dictionary codes, or else the values themselves."""
@@ -59,7 +63,7 @@ def compute_index_keys(values: ColumnValues) -> Indexes:
     return hash_keys([pa.array(values) if isinstance(values, np.ndarray) else values]) & -BLOCKS_PER_SEGMENT
 
 
-class ColumnChunk:
+class ColumnChunk(SharedObject):
     """One column of a segment, as an Arrow array."""
 
     def __init__(self, buffer: Buffer) -> None:
@@ -73,24 +77,40 @@ class ColumnChunk:
 
     def load_null_flags(self) -> "WordChunk":
         """Return a chunk that has 1 for each NULL, and 0 otherwise. The first call builds it."""
-        if self._null_flags is None:
-            values = self.read_values()
-            is_null = values == NULL_WORD if isinstance(values, np.ndarray) else ~get_validity(values)
-            flags = build_chunk(self.buffer.group, is_null.astype(np.int64))
-            assert isinstance(flags, WordChunk)
-            self._null_flags = flags
-        return self._null_flags
+        self._null_flags = flags = self._null_flags or call_owner(self, ColumnChunk._build_null_flags)
+        return flags
 
     def load_block_index(self) -> tuple[pa.Array, int]:
         """Return `compute_index_keys(value) + block` for all rows, sorted. The first call builds it."""
-        if self.block_index is None:
-            keys = compute_index_keys(self.read_values()).astype(np.uint32)
-            keys += np.arange(len(keys), dtype=np.uint32) // BLOCK_ROW_COUNT
-            keys.sort()
-            self.block_index = Buffer(
-                self.buffer.group, pa.array(keys[np.append(True, keys[1:] != keys[:-1])])
-            )
-        return self.block_index.load_array()
+        self.block_index = index = self.block_index or call_owner(self, ColumnChunk._build_block_index)
+        return index.load_array()
+
+    def _build_null_flags(self) -> "WordChunk":
+        with _get_build_lock(self):
+            if self._null_flags is None:
+                values = self.read_values()
+                is_null = values == NULL_WORD if isinstance(values, np.ndarray) else ~get_validity(values)
+                flags = build_chunk(self.buffer.group, is_null.astype(np.int64))
+                assert isinstance(flags, WordChunk)
+                self._null_flags = flags
+                republish(self)
+            return self._null_flags
+
+    def _build_block_index(self) -> Buffer:
+        with _get_build_lock(self):
+            if self.block_index is None:
+                keys = compute_index_keys(self.read_values()).astype(np.uint32)
+                keys += np.arange(len(keys), dtype=np.uint32) // BLOCK_ROW_COUNT
+                keys.sort()
+                distinct_keys = keys[np.append(True, keys[1:] != keys[:-1])]
+                self.block_index = Buffer(self.buffer.group, pa.array(distinct_keys))
+                republish(self)
+            return self.block_index
+
+
+def _get_build_lock(chunk: ColumnChunk) -> threading.Lock:
+    """Several readers may ask for the same index at once."""
+    return _BUILD_LOCKS[hash(chunk) % len(_BUILD_LOCKS)]
 
 
 class WordChunk(ColumnChunk):
@@ -109,6 +129,12 @@ class WordChunk(ColumnChunk):
         self.minimum, self.maximum, _ = summarize_zones(zones)
         self.width = width
         self.base = _get_base(zones, width)
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """Addresses differ between processes."""
+        vars(self).update(state)
+        self.zones_address = self.zones.ctypes.data
+        self.base = self.zones_address if self.width < 0 else self.base
 
     def read_values(self, positions: Indexes | None = None) -> Words:
         array, address = self.buffer.load_array()
@@ -133,15 +159,16 @@ def build_chunk(
             with suppress(LocalDiskError):
                 group.pool.evict_buffer(buffer)
         return ColumnChunk(buffer)
-    has_nulls = compute_zones(values, zones := np.empty((-(-len(values) // BLOCK_ROW_COUNT), 2), np.int64))
+    zones = allocate_shared((-(-len(values) // BLOCK_ROW_COUNT), 2), np.int64)
+    has_nulls = compute_zones(values, zones)
     width = choose_width(zones, widths)
-    packed = np.empty(len(values) * abs(width) + _PADDING_SIZE, np.uint8)
+    packed = allocate_shared(len(values) * abs(width) + _PADDING_SIZE, np.uint8)
     pack_words(values, width, _get_base(zones, width), packed)
     return WordChunk(Buffer(group, build_array(pa.uint8(), [packed], None)), zones, has_nulls, width)
 
 
 @dataclass(frozen=True, eq=False)
-class ColumnSegment:
+class ColumnSegment(SharedObject):
     """At least one row, in the order of the column at `sort_index`, if that is not None."""
 
     number: int

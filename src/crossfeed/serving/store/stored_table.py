@@ -18,6 +18,7 @@ from crossfeed.serving.store.dimension_table import DimensionTable, DimensionVer
 from crossfeed.serving.store.fact_table import FactTable, FactVersion
 from crossfeed.serving.store.merge_policy import MAX_SEGMENT_BYTES
 from crossfeed.serving.store.segments import MAX_SEGMENT_ROW_COUNT
+from crossfeed.serving.store.sharing import SharedObject
 from crossfeed.serving.store.words import NULL_WORD, decode_words
 
 _MIN_UNUSED_SLOT_COUNT = 100_000
@@ -36,7 +37,7 @@ TableDelta = Mapping[str, RelationDelta]
 
 
 @dataclass(frozen=True, eq=False)
-class TableVersion:
+class TableVersion(SharedObject):
     """An immutable state of a table. `fact` has the columns of `view.fact`, then a slot per dimension."""
 
     view: StoredView

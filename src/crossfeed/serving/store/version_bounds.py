@@ -8,6 +8,7 @@ the served versions pass it.
 """
 
 import threading
+from collections.abc import Callable
 
 from crossfeed.serving.store.database import ViewStates
 from crossfeed.storage.metadata_store import MetadataStore
@@ -40,14 +41,14 @@ class UpperBoundWriter:
         self._upper_bounds: VersionRanks = {}
         self._lock = threading.Lock()
 
-    def cover_snapshot(self, views: ViewStates) -> ViewStates:
-        """Return `views` once no version in it is above its stored upper bound. Raises TransientError."""
+    def cover_ranks(self, ranks: VersionRanks) -> VersionRanks:
+        """Return the stored upper bounds, once none is below `ranks`. Raises TransientError."""
 
         def raise_upper_bounds(stored: VersionRanks | None) -> VersionRanks:
             upper_bounds = stored or {}
             return upper_bounds | {
                 name: (build, version + _VERSIONS_PER_WRITE)
-                for name, (build, version) in get_published_ranks(views).items()
+                for name, (build, version) in ranks.items()
                 if (build, version) > upper_bounds.get(name, NO_RANK)
             }
 
@@ -57,4 +58,19 @@ class UpperBoundWriter:
                     self._metadata, UPPER_BOUNDS_KEY, VersionRanks, raise_upper_bounds
                 )
                 self._upper_bounds = record.value
+            return self._upper_bounds
+
+
+class UpperBoundCache:
+    """A reader's copy of the upper bounds. `cover_ranks` is that of the `UpperBoundWriter`. Thread-safe."""
+
+    def __init__(self, cover_ranks: Callable[[VersionRanks], VersionRanks]) -> None:
+        self._cover_ranks = cover_ranks
+        self._upper_bounds: VersionRanks = {}
+
+    def cover_snapshot(self, views: ViewStates) -> ViewStates:
+        """Return `views` once no version in it is above its stored upper bound. Raises TransientError."""
+        ranks = get_published_ranks(views)
+        if any(rank > self._upper_bounds.get(name, NO_RANK) for name, rank in ranks.items()):
+            self._upper_bounds = self._cover_ranks(ranks)
         return views

@@ -1,105 +1,42 @@
-"""Accepts PostgreSQL clients, and gives each a thread.
+"""Runs one process's share of a gateway's sessions, each in a thread.
 
-DuckDB's calls block, so a session is a thread with a blocking socket. The event loop accepts connections,
-runs `confirm_version`, and interrupts statements that are canceled or past their timeout.
+DuckDB's calls block, so a session is a thread with a blocking socket. The event loop runs `confirm_version`,
+and interrupts statements that are canceled or past their timeout.
 """
 
 import asyncio
 import contextlib
-import errno
-import itertools
 import logging
-import secrets
 import select
 import socket
 import threading
 import time
-from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import Protocol
 
-from crossfeed.config.gateway import GatewayConfig, UserConfig
-from crossfeed.config.pipeline import Config
-from crossfeed.model.errors import ConfigError
+from crossfeed.config.gateway import UserConfig
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.context import ReaderContext
-from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
+from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, translate_transient_errors
 from crossfeed.serving.watchdog import watch_queries
 from crossfeed.serving.wire.protocol import ClientSocket
 from crossfeed.serving.wire.session import Session
-from crossfeed.serving.wire.startup import Authenticator, CancelRequest, Login, is_loopback_address
+from crossfeed.serving.wire.startup import STARTUP_TIMEOUT_SECONDS, Authenticator, CancelRequest, Login
 
-_STARTUP_TIMEOUT_SECONDS = 10.0
-# Connections beyond max_connections that may be in start-up, so that cancel requests still get through.
-_SPARE_CONNECTION_COUNT = 100
 _DISCONNECTION_POLL_INTERVAL = 0.5
 
 _logger = logging.getLogger(__name__)
 
 
-def _is_loopback_host(host: str) -> bool:
-    try:
-        addresses = socket.getaddrinfo(host or None, 0, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
-    except (socket.gaierror, UnicodeError) as error:
-        raise ConfigError(f"cannot resolve the listen address {host!r}: {error}") from None
-    return all(is_loopback_address(str(address[4][0])) for address in addresses)
+class SessionDirectory(Protocol):
+    """The connections of all of a gateway's processes, by key. Its methods may block."""
 
+    def open_session(self, key: bytes) -> None:
+        """Raises FatalSqlError if there are too many."""
 
-def check_listen_address(config: GatewayConfig, host: str) -> None:
-    """Raise ConfigError if `host` does not resolve, or would expose the views without a password or TLS."""
-    if _is_loopback_host(host):
-        return
-    if not config.users:
-        raise ConfigError(
-            f"the listen address {host!r} is not a loopback address, and the gateway has no users",
-            'listen on 127.0.0.1, or add [gateway.users.NAME] with password = "${VARIABLE}"',
-        )
-    if not (config.tls_certificate_file or config.allow_plaintext):
-        raise ConfigError(
-            f"the listen address {host!r} is not a loopback address, and the gateway has no certificate",
-            "set gateway.tls_certificate_file and gateway.tls_key_file, or gateway.allow_plaintext = true",
-        )
+    def close_connection(self, key: bytes) -> None: ...
 
-
-async def serve_clients(
-    context: ReaderContext,
-    host: str,
-    port: int,
-    subscribe: Callable[[Callable[[Config], None]], None] = lambda handler: None,
-) -> None:
-    """Serve until cancelled. On return, no session uses the database any more.
-
-    `subscribe` registers a handler of new configurations. Raises OSError if the address cannot be bound.
-    """
-    check_listen_address(context.config, host)
-    server = _Server(context, allows_anonymous=_is_loopback_host(host))
-    subscribe(lambda config: server.set_users(config.gateway.users))
-    with contextlib.ExitStack() as stack:
-        listeners = list(map(stack.enter_context, _open_listeners(host, port)))
-        stack.callback(context.analyzers.stop_servers)
-        await asyncio.to_thread(context.analyzers.start_server)
-        tasks = [asyncio.create_task(server.accept_clients(listener)) for listener in listeners]
-        tasks.append(asyncio.create_task(watch_queries(context.database, server.poll_connections)))
-        try:
-            await asyncio.gather(*tasks)
-        finally:
-            for task in tasks:
-                task.cancel()
-            await asyncio.wait(tasks)
-            await server.close_connections()
-
-
-def _open_listeners(host: str, port: int) -> list[socket.socket]:
-    """Listen on each address of `host`, except those of an address family that this machine lacks."""
-    listeners = []
-    addresses = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
-    for family, _, _, _, address in dict.fromkeys(addresses):
-        try:
-            listeners.append(socket.create_server(address, family=family, backlog=1024))
-        except OSError as error:
-            is_last_option = address == addresses[-1][4] and not listeners
-            if is_last_option or error.errno not in (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT):
-                raise
-    return listeners
+    def cancel_statement(self, key: bytes) -> None: ...
 
 
 @dataclass(eq=False)
@@ -115,33 +52,36 @@ class _Connection:
             socket.socket.shutdown(self.client.socket, socket.SHUT_RDWR)
 
 
-class _Server:
-    def __init__(self, context: ReaderContext, allows_anonymous: bool) -> None:
+class SessionServer:
+    def __init__(self, context: ReaderContext, allows_anonymous: bool, directory: SessionDirectory) -> None:
         self._context = context
         self._authenticator = Authenticator(context.config, allows_anonymous)
-        self._max_session_count = context.config.max_connections
-        self._session_slots = threading.Semaphore(self._max_session_count)
+        self._directory = directory
         self._connections: dict[bytes, _Connection] = {}
         self._next_poll_at = 0.0
-        self._process_ids = itertools.count(1)
 
-    async def accept_clients(self, listener: socket.socket) -> None:
-        listener.setblocking(False)
-        while True:
-            try:
-                client_socket, _ = await self._context.loop.sock_accept(listener)
-            except OSError as error:
-                _logger.warning("cannot accept a client: %s", error)
-                await asyncio.sleep(1)
-                continue
-            if len(self._connections) >= self._max_session_count + _SPARE_CONNECTION_COUNT:
-                client_socket.close()
-                continue
-            key = (next(self._process_ids) % 2**31).to_bytes(4) + secrets.token_bytes(4)
-            self._connections[key] = _Connection(ClientSocket(client_socket))
-            threading.Thread(target=self._serve_connection, args=[key], name="session", daemon=True).start()
+    async def run(self) -> None:
+        """Serve until cancelled. On return, no session uses the database any more."""
+        try:
+            await watch_queries(self._context.database, self._poll_connections)
+        finally:
+            await self._close_connections()
 
-    def poll_connections(self) -> list[Cancellation]:
+    def start_connection(self, key: bytes, client: socket.socket) -> None:
+        self._connections[key] = _Connection(ClientSocket(client))
+        threading.Thread(target=self._serve_connection, args=[key], name="session", daemon=True).start()
+
+    def cancel_statement(self, key: bytes) -> None:
+        if target := self._connections.get(key):
+            error = SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request")
+            target.cancellation.cancel_statement(error)
+
+    def find_problem(self) -> str | None:
+        """Return why queries fail."""
+        problems = filter(None, (server.find_problem() for server in self._context.analyzers.list_servers()))
+        return next((f"its PostgreSQL server {problem}" for problem in problems), None)
+
+    def _poll_connections(self) -> list[Cancellation]:
         """Cancel each running statement whose client has gone, and return every session's cancellation."""
         connections = list(self._connections.values())
         if is_due := time.monotonic() >= self._next_poll_at:
@@ -162,7 +102,7 @@ class _Server:
                 _logger.info("ending a session of user %r, whose rights have changed", login.user_name)
                 connection.terminate(_build_revocation_error(login))
 
-    async def close_connections(self) -> None:
+    async def _close_connections(self) -> None:
         error = FatalSqlError(SqlState.ADMIN_SHUTDOWN, "the gateway is shutting down")
         while connections := list(self._connections.values()):
             for connection in connections:
@@ -179,6 +119,7 @@ class _Server:
                     client.write_error(FatalSqlError(error.state, error.message, error.hint))
                     client.flush()
         finally:
+            self._directory.close_connection(key)
             client.close()
             del self._connections[key]
 
@@ -187,27 +128,18 @@ class _Server:
         client = connection.client
         client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
-        client.deadline = time.monotonic() + _STARTUP_TIMEOUT_SECONDS
+        client.deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
         request = self._authenticator.accept_client(client)
         if isinstance(request, CancelRequest):
-            if target := self._connections.get(request.key):
-                error = SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request")
-                target.cancellation.cancel_statement(error)
+            self._directory.cancel_statement(request.key)
             return
         connection.login = request
         if self._authenticator.is_revoked(request):  # `set_users` may have run during the login.
             raise _build_revocation_error(request)
-        if not self._session_slots.acquire(blocking=False):
-            raise FatalSqlError(
-                SqlState.TOO_MANY_CONNECTIONS,
-                f"the gateway already has {self._max_session_count} connections",
-                "close some, or raise gateway.max_connections",
-            )
+        with translate_transient_errors():
+            self._directory.open_session(key)
         connection.cancellation.user_name = request.user_name
-        try:
-            Session(client, self._context, request, connection.cancellation, key).serve_messages()
-        finally:
-            self._session_slots.release()
+        Session(client, self._context, request, connection.cancellation, key).serve_messages()
 
 
 def _build_revocation_error(login: Login) -> FatalSqlError:

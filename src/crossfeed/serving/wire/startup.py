@@ -23,8 +23,10 @@ from crossfeed.serving.wire.protocol import (
 
 DATABASE_NAME = "crossfeed"
 DEFAULT_USER_NAME = "crossfeed"
+STARTUP_TIMEOUT_SECONDS = 10.0
 _PROTOCOL_VERSION = 3 << 16
 _CANCEL_REQUEST, _SSL_REQUEST, _GSS_REQUEST = 80877102, 80877103, 80877104
+CANCEL_REQUEST_PREFIX = (16).to_bytes(4) + _CANCEL_REQUEST.to_bytes(4)
 _AUTHENTICATION_OK, _SASL, _SASL_CONTINUE, _SASL_FINAL = (code.to_bytes(4) for code in (0, 10, 11, 12))
 
 

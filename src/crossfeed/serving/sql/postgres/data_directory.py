@@ -11,8 +11,13 @@ from contextlib import suppress
 from importlib import resources
 from pathlib import Path
 
-from crossfeed.model.errors import ConfigError
-from crossfeed.serving.sql.postgres.programs import INSTALLATION_HINT, get_owner, spawn_program
+from crossfeed.model.errors import ConfigError, CrossfeedError
+from crossfeed.serving.sql.postgres.programs import (
+    INSTALLATION_HINT,
+    get_owner,
+    locate_programs,
+    spawn_program,
+)
 
 OWNER_ROLE = "crossfeed_owner"
 # A program enters its directory before it drops privileges, and this link needs no access to the ancestors.
@@ -69,6 +74,13 @@ def create_data_directory(directory: Path, programs: Path) -> None:
         else:
             path.write_bytes(content)
         os.lchown(path, *owner)
+
+
+def prepare_image(directory: Path, program_directory: Path | None) -> None:
+    """Run `initdb` in the temporary `directory`, for processes that are forked later. They report errors."""
+    with suppress(CrossfeedError, OSError):
+        create_data_directory(directory, locate_programs(program_directory))
+    shutil.rmtree(directory, ignore_errors=True)
 
 
 def _initialize_database(directory: Path, programs: Path) -> None:

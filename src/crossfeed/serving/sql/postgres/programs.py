@@ -23,8 +23,12 @@ INSTALLATION_HINT = (
     "Debian), and set gateway.postgres_directory if `postgres` is not on PATH. Or let this machine reach "
     "conda.anaconda.org once."
 )
-# The kernel sends the parent-death signal when the spawning thread ends, so this thread spawns every child.
-_spawner = ThreadPoolExecutor(1, "postgres-spawner")
+_spawners: dict[int, ThreadPoolExecutor] = {}  # By process id, since a fork copies no thread.
+
+
+def _get_spawner(process_id: int) -> ThreadPoolExecutor:
+    """The parent-death signal is sent when the spawning thread ends, so one thread spawns every child."""
+    return _spawners.setdefault(process_id, ThreadPoolExecutor(1, "postgres-spawner"))
 
 
 @cache
@@ -61,7 +65,7 @@ def spawn_program(command: list[str | Path], data_directory: Path, **options: An
     environment = {"LC_ALL": "C", "TZ": "UTC", "LD_LIBRARY_PATH": os.environ.get("LD_LIBRARY_PATH", "")}
     # In a session of its own, the server outlives a SIGKILL of our process group and frees its shared memory.
     options |= {"cwd": data_directory, "env": environment, "start_new_session": True}
-    return _spawner.submit(lambda: subprocess.Popen(arguments, **options)).result()
+    return _get_spawner(os.getpid()).submit(lambda: subprocess.Popen(arguments, **options)).result()
 
 
 def get_owner() -> tuple[int, int]:

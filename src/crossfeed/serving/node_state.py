@@ -1,0 +1,85 @@
+"""Numbers that the processes of a serving node share without messages.
+
+Each has one process that writes it, so there is no lock that a paused or killed process could hold. Only
+`update_count` affects answers. It is read after a system call that follows its write, which orders the two.
+"""
+
+import math
+import mmap
+import time
+from collections.abc import Sequence
+from enum import IntEnum
+
+import numpy as np
+
+from crossfeed.serving.store.shared_memory import create_memory_file
+
+MAX_QUEUE_ENTRY_COUNT = 256
+QueueEntry = Sequence[float]
+"""The id of a query's user, its priority, and when it got its slot, or 0."""
+
+
+class NodeField(IntEnum):
+    """The writer sets them."""
+
+    UPDATE_COUNT = 0  # Rises before any reader is sent the update.
+    CLOCK_OFFSET = 1  # The pipeline's time minus the monotonic time.
+    IS_TIME_KNOWN = 2
+    WRITER_BYTES = 3  # With the shared heap.
+
+
+class ReaderField(IntEnum):
+    HEARTBEAT_AT = 0
+    PRIVATE_BYTES = 1
+    GROWTH_BYTES = 2  # Since the start of its oldest running query.
+    DUCKDB_BYTES = 3
+    UNSPILLABLE_BYTES = 4
+    IDLE_STREAM_COUNT = 5
+    RUNNING_COUNT = 6
+    QUEUE_ENTRY_COUNT = 7
+    QUEUE_UPDATED_AT = 8
+
+
+class NodeState:
+    """One process's mapping of the file `descriptor`, or of a new one. A reader has a `reader_index`."""
+
+    def __init__(self, process_count: int = 1, descriptor: int | None = None, reader_index: int = 0) -> None:
+        shapes = [
+            (len(NodeField),),
+            (process_count, len(ReaderField)),
+            (process_count, MAX_QUEUE_ENTRY_COUNT, 3),
+        ]
+        ends = np.cumsum(list(map(math.prod, shapes)))
+        self.descriptor = (
+            create_memory_file("crossfeed-state", 8 * ends[-1]) if descriptor is None else descriptor
+        )
+        parts = np.split(np.frombuffer(mmap.mmap(self.descriptor, 0), np.float64), ends[:-1])
+        self.values, self.readers, self._queues = map(np.reshape, parts, shapes)
+        self.own = self.readers[reader_index]
+        self._reader_index = reader_index
+
+    def get_time(self) -> float:
+        return time.monotonic() + float(self.values[NodeField.CLOCK_OFFSET])
+
+    def compute_total(self, field: ReaderField, own_value: float) -> float:
+        """Set this reader's value, and return the sum of all readers'."""
+        self.own[field] = own_value
+        return sum(self.readers[:, field].tolist())
+
+    def has_maximum(self, field: ReaderField) -> bool:
+        return bool(self.own[field] >= self.readers[:, field].max())
+
+    def write_queue(self, running: list[QueueEntry], waiting: list[QueueEntry]) -> None:
+        if entries := (running + waiting)[:MAX_QUEUE_ENTRY_COUNT]:
+            self._queues[self._reader_index, : len(entries)] = entries
+        self.own[ReaderField.RUNNING_COUNT :] = len(running), len(entries), time.monotonic()
+
+    def read_other_queues(self, min_update_time: float) -> list[QueueEntry]:
+        """The waiting queries of a reader that has not written since `min_update_time` are left out."""
+        entries = []
+        for index, row in enumerate(self.readers[:, ReaderField.RUNNING_COUNT :].tolist()):
+            running_count, entry_count, updated_at = row
+            if entry_count and index != self._reader_index:
+                count = entry_count if updated_at >= min_update_time else running_count
+                entries += self._queues[index, : int(count)].tolist()
+        return entries

@@ -1,0 +1,1 @@
+"""A serving node's processes: one writer that applies versions, and readers that answer queries."""

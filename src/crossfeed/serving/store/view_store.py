@@ -1,0 +1,62 @@
+"""The latest state of each of a node's views."""
+
+import threading
+from collections.abc import Callable, Mapping
+from pathlib import Path
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.model.status import ViewStatus
+from crossfeed.serving.sql.lexer import fold_case
+from crossfeed.serving.store.buffers import BufferPool
+from crossfeed.serving.store.stored_table import TableVersion
+from crossfeed.serving.store.view_state import ViewState, ViewStates
+
+ViewChanges = Mapping[str, ViewState | None]
+"""None removes a view. Open transactions keep it."""
+
+
+class ViewStore:
+    """Thread-safe. `handle_changes` is called with each change, in order, before it becomes visible."""
+
+    def __init__(
+        self,
+        cache_directory: Path,
+        max_resident_bytes: int,
+        handle_changes: Callable[[ViewChanges], None],
+        checkpoint_name: str = "checkpoints",
+    ) -> None:
+        self.cache_directory = cache_directory
+        self.checkpoint_directory = cache_directory / checkpoint_name
+        self.buffer_pool = BufferPool(cache_directory / "segments", max_resident_bytes)
+        self._handle_changes = handle_changes
+        self._views: ViewStates = {}
+        self._lock = threading.RLock()
+
+    def get_latest_views(self) -> ViewStates:
+        return self._views
+
+    def set_status(self, status: ViewStatus) -> None:
+        """Declare a view, or update the status of one whose rows have not changed."""
+        with self._lock:
+            state = self._views.get(status.name)
+            self.replace_views({status.name: ViewState(status, state.table if state else None)})
+
+    def publish_version(self, status: ViewStatus, table: TableVersion) -> None:
+        self.replace_views({status.name: ViewState(status, table)})
+
+    def remove_view(self, name: str) -> None:
+        self.replace_views({name: None})
+
+    def replace_views(self, changes: ViewChanges) -> None:
+        """Readers see all of `changes` at once."""
+        with self._lock:
+            views = {name: state for name, state in {**self._views, **changes}.items() if state}
+            for name in views.keys() - self._views.keys():
+                for other in views.keys() - {name}:
+                    if fold_case(other) == fold_case(name):
+                        raise ConfigError(
+                            f"the view names {other!r} and {name!r} differ only in case", "rename one of them"
+                        )
+            if changes := {name: state for name, state in changes.items() if state != self._views.get(name)}:
+                self._handle_changes(changes)
+                self._views = views
