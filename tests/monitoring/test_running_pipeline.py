@@ -92,7 +92,7 @@ def test_status_follows_changes_an_outage_and_a_stop(tmp_path):
             gateway.resume()
             wait_until(lambda: fetch_health(page_url, "fresh")[0] == 200)
 
-            [private_server] = [child for child in gateway.children() if child.name() == "postgres"]
+            private_server = next(item for item in gateway.children(True) if item.name() == "postgres")
             private_server.suspend()
             try:
                 wait_until(lambda: "PostgreSQL server is paused" in fetch_health(page_url, "fresh")[1])

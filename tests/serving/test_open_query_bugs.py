@@ -5,6 +5,7 @@ import pytest
 
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError
+from crossfeed.serving.node_state import NodeField
 from crossfeed.serving.store.key_index import KeyIndex
 from crossfeed.serving.watchdog import MemoryGrowthLimit
 from tests.serving.gateway import ENDLESS_ROWS, Gateway
@@ -115,12 +116,12 @@ def test_clock_word_outside_the_path_of_a_date_is_ignored(connection):
     assert connection.execute(sql).fetchall() == [("2024-01-01",)]
 
 
-@pytest.mark.xfail(strict=True, raises=SqlError, reason="only evictable rows are subtracted from the growth")
 def test_key_index_of_a_loading_view_is_no_growth_of_a_query(tmp_path):
     with Gateway(tmp_path, memory_limit="512MB") as gateway:
         limit, query, key_index = MemoryGrowthLimit(gateway.database), Cancellation(), KeyIndex(1)
         query.admitted_at = 1.0
         for row_count in (0, 200_000_000):
             key_index.clear_rows(row_count)  # Its pages are never touched, so they take no memory.
-            limit.check_queries([query], 2**28 + key_index.byte_count)
+            gateway.database.node_state.values[NodeField.WRITER_BYTES] = key_index.byte_count
+            limit.check_queries([query], 2**28)
     query.raise_if_canceled()

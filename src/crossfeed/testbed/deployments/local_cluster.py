@@ -307,7 +307,8 @@ class _ClusterDeployment(LocalDeployment):
         processes = {}
         for node in self._cluster.list_nodes():
             with contextlib.suppress(CrossfeedError, psutil.NoSuchProcess):  # A killed node has no process.
-                processes[node.directory.name] = [psutil.Process(node.pid)]
+                parent = psutil.Process(node.pid)
+                processes[node.directory.name] = [parent, *parent.children(recursive=True)]
         return processes
 
     def _save_logs(self, history: History) -> None:

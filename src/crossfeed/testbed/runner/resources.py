@@ -61,7 +61,8 @@ class ResourceMonitor:
                     with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
                         cpu_times = process.cpu_times()
                         self._cpu_seconds[role][process] = cpu_times.user + cpu_times.system
-                        memory_bytes += process.memory_info().rss
+                        memory = process.memory_info()  # A reader maps the memory of its node's writer.
+                        memory_bytes += memory.rss - memory.shared * (process.name() == "crossfeed-query")
                         if self._pinned_cpus and role in MAINTENANCE_ROLES:
                             pin_process(process, self._pinned_cpus)
                 self.memory_bytes[role] = memory_bytes

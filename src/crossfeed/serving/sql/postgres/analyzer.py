@@ -266,4 +266,7 @@ def _replace_definitions(
             owner.run_script("ROLLBACK TO definition")
             _logger.warning("only DuckDB's dialect can read %s: %s", definition.name, error.message)
     owner.run_script("COMMIT")
+    for definition, oid in oids.items():
+        if oid and definition.change_oid_sql and definition not in old_oids:
+            oids[definition] = int(owner.run_script(definition.change_oid_sql).get_value(0, 0) or 0)
     return oids

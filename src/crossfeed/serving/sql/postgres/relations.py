@@ -15,7 +15,7 @@ from crossfeed.serving.wire.pg_types import TYPES_BY_OID, describe_column
 
 _SOURCE_TYPE_NAMES = {"citext": "citext", "char": "bpchar", "numeric": "numeric"}
 _SYSTEM_COLUMN_NAMES = {"cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"}
-_FIRST_ENUM_OID = 2**30
+_FIRST_ENUM_OID, _FIRST_TABLE_OID = 2**30, 3 * 2**29
 MAX_TABLE_COLUMN_COUNT = 1600
 # Only pg_upgrade can choose the OID of a new type. Nothing refers to this one yet but its own catalog rows.
 _CHANGE_OID_SQL = """
@@ -26,6 +26,15 @@ _CHANGE_OID_SQL = """
     UPDATE pg_depend SET objid = {oid} + (objid = old.typarray)::int,
         refobjid = CASE WHEN refobjid = old.oid THEN {oid} ELSE refobjid END
     FROM old WHERE classid = 'pg_type'::regclass AND objid IN (old.oid, old.typarray)
+"""
+_CHANGE_TABLE_OID_SQL = """
+    WITH old AS (SELECT {name}::regclass::oid AS oid),
+    class AS (UPDATE pg_class c SET oid = {oid} FROM old WHERE c.oid = old.oid),
+    columns AS (UPDATE pg_attribute SET attrelid = {oid} FROM old WHERE attrelid = old.oid),
+    row_type AS (UPDATE pg_type SET typrelid = {oid} FROM old WHERE typrelid = old.oid),
+    dependents AS (UPDATE pg_depend SET refobjid = {oid} FROM old WHERE refobjid = old.oid)
+    UPDATE pg_depend SET objid = {oid} FROM old WHERE objid = old.oid;
+    SELECT {oid}
 """
 
 
@@ -48,32 +57,38 @@ class Relation(NamedTuple):
 
 
 class Definition(NamedTuple):
-    """A relation or an enum. `create_sql` returns its OID."""
+    """A relation or an enum. `create_sql` returns its OID, and so does any `change_oid_sql`, after a commit."""
 
     name: str
     create_sql: str
     drop_sql: str
     relation: Relation | None = None
+    change_oid_sql: str = ""
 
 
 def build_definitions(relations: Collection[Relation]) -> Iterator[Definition]:
     """Yield the enums that `relations` use, and then the relations, which every role may read."""
     enum_names = _assign_enum_names(relations)
-    for (enum, name), oid in zip(enum_names.items(), _assign_enum_oids(enum_names.values()), strict=True):
+    for (enum, name), oid in zip(
+        enum_names.items(), _assign_oids(enum_names.values(), _FIRST_ENUM_OID), strict=True
+    ):
         statements = [
             f"CREATE TYPE {name} AS ENUM ({', '.join(map(quote_literal, enum.labels))})",
             _CHANGE_OID_SQL.format(name=quote_literal(name), oid=oid),
             f"SELECT {oid}",
         ]
         yield Definition(name, "; ".join(statements), f"DROP TYPE {name}")
-    for relation in relations:
-        name = relation.sql_name
+    table_oids = _assign_oids((relation.sql_name for relation in relations), _FIRST_TABLE_OID)
+    for relation, oid in zip(relations, table_oids, strict=True):
+        name, is_table = relation.sql_name, _get_relation_kind(relation) == "TABLE"
         statements = [
             *_list_create_statements(relation, enum_names),
             f"GRANT SELECT ON {name} TO PUBLIC",
             f"SELECT {quote_literal(name)}::regclass::oid",
         ]
-        yield Definition(name, "; ".join(statements), f"DROP {_get_relation_kind(relation)} {name}", relation)
+        drop_sql = f"DROP {_get_relation_kind(relation)} {name}"
+        oid_sql = _CHANGE_TABLE_OID_SQL.format(name=quote_literal(name), oid=oid) if is_table else ""
+        yield Definition(name, "; ".join(statements), drop_sql, relation, oid_sql)
 
 
 def _assign_enum_names(relations: Collection[Relation]) -> dict[SourceType, str]:
@@ -89,14 +104,15 @@ def _assign_enum_names(relations: Collection[Relation]) -> dict[SourceType, str]
     return names
 
 
-def _assign_enum_oids(names: Iterable[str]) -> list[int]:
-    """Return an even OID for each enum, which leaves the next one to its array type.
+def _assign_oids(names: Iterable[str], first_oid: int) -> list[int]:
+    """Return an even OID for each name, which leaves the next one to an enum's array type.
 
-    Clients keep OIDs in prepared statements, so these follow from the names, whatever the labels are.
+    Clients keep OIDs in prepared statements, and use them on other connections, whose readers have other
+    servers. So these follow from the names alone.
     """
     oids: dict[int, None] = {}
     for name in names:
-        candidates = itertools.count(_FIRST_ENUM_OID + 2 * (zlib.crc32(name.encode()) >> 4), 2)
+        candidates = itertools.count(first_oid + 2 * (zlib.crc32(name.encode()) >> 4), 2)
         oids[next(oid for oid in candidates if oid not in oids)] = None
     return list(oids)
 
