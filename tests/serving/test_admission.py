@@ -6,6 +6,7 @@ import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import psycopg
 import pyarrow as pa
@@ -13,6 +14,7 @@ import pytest
 
 from crossfeed.serving.admission import MIN_USER_QUERY_COUNT, AdmissionQueue, Cancellation
 from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.node_state import NodeState
 from crossfeed.serving.planning.syntax import parse_query, walk_tree
 from crossfeed.serving.sql import compiler
 from crossfeed.serving.sql.analysis.node_text import parse_node_text
@@ -57,6 +59,44 @@ def test_one_users_short_queries_leave_a_slot_for_another_user(monkeypatch):
         assert not is_admitted(queue, "mo")
         with queue.hold_slot(Cancellation("intern")):
             assert not is_admitted(queue, "third")
+
+
+def test_slots_and_users_limits_span_the_readers(monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.admission.LONG_QUERY_SECONDS", float("inf"))
+    state = NodeState(2)
+    first, second = (
+        AdmissionQueue(2, node_state=item) for item in (state, NodeState(2, state.descriptor, 1))
+    )
+    with ThreadPoolExecutor(1) as executor, first.hold_slot(Cancellation("mo")):
+        with first.hold_slot(Cancellation("mo")):
+            assert not is_admitted(second, "mo")
+            assert is_admitted(second, "intern")
+            slot = second.hold_slot(waiter := Cancellation("mo"))
+            future = executor.submit(slot.__enter__)
+            wait_until(lambda: waiter.running_seconds)
+        future.result()
+        assert not is_admitted(first, "mo")
+
+
+def test_lasting_overload_shortens_the_wait(monkeypatch):
+    def measure_refusal():
+        started_at = clock.now
+        with pytest.raises(SqlError, match="overloaded"), queue.hold_slot(Cancellation()):
+            pass
+        return clock.now - started_at
+
+    def advance_clock():
+        clock.now += 0.125
+        return clock.now
+
+    clock = SimpleNamespace(now=1.0, monotonic=advance_clock)
+    monkeypatch.setattr("crossfeed.serving.admission.time", clock)
+    queue = AdmissionQueue(1, max_user_query_count=1, timeout_seconds=20)
+    with queue.hold_slot(Cancellation()):
+        assert measure_refusal() > 20
+        assert 2 < measure_refusal() < 5
+        clock.now += 20
+        assert measure_refusal() > 20
 
 
 def test_long_queries_are_limited_per_user_and_in_total(monkeypatch):

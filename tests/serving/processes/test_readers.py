@@ -179,6 +179,7 @@ def test_users_limit_spans_the_readers_and_the_excess_is_refused(shop, connectio
     with contextlib.ExitStack() as stack:
         for _ in range(12):
             busy = stack.enter_context(contextlib.closing(shop.pipeline.connect()))
+            busy.execute("SET crossfeed.dialect = 'duckdb'")
             busy.pgconn.send_query(b"SELECT pg_sleep(200), count(*) FROM accounts")
 
         def is_refused():

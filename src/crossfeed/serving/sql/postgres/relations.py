@@ -57,7 +57,7 @@ class Relation(NamedTuple):
 
 
 class Definition(NamedTuple):
-    """A relation or an enum. `create_sql` returns its OID, and so does any `change_oid_sql`, after a commit."""
+    """A relation or an enum. `create_sql` returns its OID. So does `change_oid_sql`, after a commit."""
 
     name: str
     create_sql: str
