@@ -178,13 +178,13 @@ def test_fragment_is_not_repeated_after_two_of_its_nodes_were_lost(sharded, conn
             gateway_connection.close()
 
     node = sharded.nodes[0]
-    server, node.server = node.server, ClosingServer()
+    requests, node.requests = node.requests, ClosingServer()
     node.fragments.clear()
     try:
         with pytest.raises(psycopg.errors.CannotConnectNow):
             fetch_count(connection)
     finally:
-        node.server = server
+        node.requests = requests
     assert len(node.fragments) == 2
 
 
