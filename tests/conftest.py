@@ -7,10 +7,11 @@ from hypothesis import HealthCheck, settings
 
 from crossfeed.sources.registry import _CONNECTOR_CLASSES
 from crossfeed.testbed.servers import MongoServer, PostgresServer, ValkeyServer
+from tests.seeds import FIRST_SEED
 
-# The same examples on every run, and no failure that depends on the machine's speed.
+# No failure depends on the machine's speed.
 settings.register_profile(
-    "crossfeed", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
+    "crossfeed", derandomize=not FIRST_SEED, deadline=None, suppress_health_check=[HealthCheck.too_slow]
 )
 settings.load_profile("crossfeed")
 
@@ -49,7 +50,14 @@ def pytest_addoption(parser):
     )
 
 
+def pytest_report_header():
+    return f"CROSSFEED_TEST_SEED={FIRST_SEED}"
+
+
+@pytest.hookimpl(tryfirst=True)
 def pytest_configure(config):
+    if FIRST_SEED:
+        config.option.hypothesis_seed = FIRST_SEED
     for program, _, version in (option.partition("=") for option in config.getoption("server")):
         if program == "mongod":
             MongoServer.version = version
@@ -60,6 +68,9 @@ def pytest_configure(config):
 
 
 def pytest_collection_modifyitems(items):
+    for item in items:
+        if hasattr(item, "callspec") and "seed" in item.callspec.params:
+            item.callspec.params["seed"] += FIRST_SEED
     items.sort(key=lambda item: [not item.nodeid.startswith(f"tests/{path}") for path in SLOW_PATHS])
 
 

@@ -1,6 +1,6 @@
 """A gateway gives the answers of a real PostgreSQL that holds the same rows, or an error.
 
-CROSSFEED_RANDOM_QUERY_COUNT lengthens the random tests, and CROSSFEED_RANDOM_QUERY_SEED is their first seed.
+CROSSFEED_RANDOM_QUERY_COUNT lengthens the random tests.
 """
 
 import itertools
@@ -10,6 +10,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from tests.seeds import FIRST_SEED
 from tests.serving.gateway import load_view
 from tests.serving.sql.dialect.random_queries import QueryGenerator
 from tests.serving.sql.dialect.random_sessions import SessionGenerator
@@ -17,7 +18,6 @@ from tests.serving.sql.dialect.random_ties import TieGenerator
 from tests.serving.sql.dialect.reference import Verdict, compare_answers, compare_query, fetch_answer
 
 RANDOM_QUERY_COUNT = int(os.environ.get("CROSSFEED_RANDOM_QUERY_COUNT", "200"))
-FIRST_SEED = int(os.environ.get("CROSSFEED_RANDOM_QUERY_SEED", "0"))
 SEEDS = range(FIRST_SEED, FIRST_SEED + RANDOM_QUERY_COUNT)
 TIME_ZONES = ["UTC", "America/New_York"]
 
