@@ -109,6 +109,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ROW-35: the restore of one MongoDB shard could go unnoticed](mongodb/restore-of-one-shard.md) *(superseded in part)*
 - [A restored MongoDB shard could lose a migrated chunk unnoticed](mongodb/restored-shard-loses-migrated-chunk.md) *(superseded in part)*
 - [A session on a sharded MongoDB started by reading up to 300 s of the oplog again](mongodb/session-start-rereads-oplog.md)
+- [Planning visited MongoDB's shards one by one](mongodb/shards-planned-one-by-one.md)
 - [A stuck two-phase commit in another database holds a sharded source (open)](mongodb/stuck-two-phase-commit.md)
 - [Truncating an array with an empty name set another MongoDB column to NULL](mongodb/truncated-array-with-empty-name.md)
 - [Adding a view hid the restore of a MongoDB shard](mongodb/view-edit-hides-shard-restore.md)
@@ -345,6 +346,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 ## storage
 
 - [ROW-11 and LIMIT-5: objects and metadata were assumed to belong together](storage/absent-storage-directory.md)
+- [A backup that lacked only the last commits took readers back](storage/backup-of-the-last-commits.md)
 - [A deleted directory of the local object store stopped views until a restart](storage/deleted-object-directory.md)
 - [A denied compaction of etcd was not reported](storage/denied-etcd-compaction.md)
 - [An empty metadata file started a second pipeline](storage/empty-metadata-file.md)
@@ -357,7 +359,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A local object with a bad sector never counted as lost](storage/object-with-an-io-error.md)
 - [A paused process holds the metadata file's write lock (open)](storage/paused-writer-of-the-metadata-file.md)
 - [A view that was removed during an outage of the object store kept its objects](storage/removed-view-leaks-objects.md)
-- [The detection of a restore failed queries during an outage, and missed the newest commits](storage/restore-detection-during-outages-and-stops.md)
+- [The detection of a restore failed queries during an outage, and missed the newest commits](storage/restore-detection-during-outages-and-stops.md) *(superseded in part)*
 - [A gateway continued its saved rows in the history of a restored backup](storage/restored-backup-repeats-manifest-names.md)
 - [Leads about restored, copied, dropped and lost storage](storage/restored-etcd-and-copied-pipelines.md)
 - [Restored metadata took readers back](storage/restored-metadata-starts-a-new-era.md) *(superseded in part)*

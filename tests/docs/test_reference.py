@@ -59,10 +59,10 @@ def test_every_command_is_documented():
     )
 
 
-def test_readme_links_every_page():
-    text = (ROOT / "README.md").read_text()
-    paths = (page.relative_to(ROOT) for page in ROOT.glob("docs/**/*.md"))
-    fail_if_any(f"README.md has no link to {path}" for path in paths if f"]({path}" not in text)
+def test_index_links_every_page():
+    text = (ROOT / "docs/README.md").read_text()
+    paths = (page.relative_to(ROOT / "docs") for page in ROOT.glob("docs/**/*.md") if page.stem != "README")
+    fail_if_any(f"docs/README.md has no link to {path}" for path in paths if f"]({path}" not in text)
 
 
 def find_command_problems(text):

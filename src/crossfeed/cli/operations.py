@@ -83,11 +83,16 @@ def show_status(
     shows_all: Annotated[
         bool, typer.Option("--all", help="Also show positions, egress, mirrors and each node.")
     ] = False,
+    is_waiting: Annotated[
+        bool, typer.Option("--wait", help="First wait until every view of the file is up to date.")
+    ] = False,
 ) -> None:
     """Show views, lag, errors, backfill progress and nodes. Exit with 1 unless every view is up to date."""
     config = _load_config(config_path)
-    from crossfeed.cli.status import print_status
+    from crossfeed.cli.status import print_status, wait_for_views
 
+    if is_waiting:
+        wait_for_views(config)
     raise typer.Exit(print_status(config, is_json, is_watching, shows_all))
 
 

@@ -69,6 +69,28 @@ def print_status(config: Config, is_json: bool, is_watching: bool, shows_all: bo
     return 0
 
 
+def wait_for_views(config: Config) -> None:
+    """Return once the pipeline has all views of `config` and no problem. Print each new cause of the wait."""
+    console, printed_cause = Console(stderr=True, soft_wrap=True), None
+    while cause := _find_wait_cause(config):
+        if cause != printed_cause:
+            console.print(_create_text(f"Waiting: {(printed_cause := cause)}"))
+        time.sleep(0.5)
+
+
+def _find_wait_cause(config: Config) -> str | None:
+    try:
+        if (storage := open_existing_storage(config)) is None:
+            return "this pipeline has never run"
+        status = fetch_status(storage)
+    except TransientError as error:
+        return error.message
+    missing_names = sorted(config.views.keys() - {view.name for view in status.views})
+    return next(
+        iter([*status.list_problems(), *(f"view {name!r} is not applied" for name in missing_names)]), None
+    )
+
+
 def fetch_status(storage: PipelineStorage) -> PipelineStatus:
     """Wait for the next published status. Without one, return the committed versions."""
     first_entry = storage.metadata.get(STATUS_KEY)

@@ -42,6 +42,17 @@ def run_demo(
         show_demo(size, rates, duration, directory)
 
 
+def run_sandbox(
+    command: Annotated[list[str] | None, typer.Argument(help="A command to run in place of a shell.")] = None,
+) -> None:
+    """Open a shell with an empty PostgreSQL, MongoDB and Valkey, which are deleted when it exits."""
+    from crossfeed.testbed.interrupts import create_command_directory
+    from crossfeed.testbed.sandbox import run_in_sandbox
+
+    with create_command_directory() as directory:
+        raise typer.Exit(run_in_sandbox(command or [], directory))
+
+
 def run_benchmark(
     orders: OrderCount = 10_000_000,
     shipments: ShipmentCount = 3_000_000,

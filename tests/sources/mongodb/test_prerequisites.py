@@ -1,7 +1,11 @@
+import threading
+
 import pymongo
 import pytest
 
+from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.sources.mongodb.client import Client
 from crossfeed.testbed.servers import MongoServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST, PortReservation
 from tests.sources.mongodb.helpers import build_replica, build_source, get_rows, get_url
@@ -23,6 +27,20 @@ def test_description(database):
         ("order_id", "BIGINT"),
         ("city", "VARCHAR"),
     ]
+
+
+def test_shards_are_described_concurrently(database, monkeypatch):
+    barrier, run_command = threading.Barrier(2, timeout=30), Client.run_command
+
+    def run_hello_together(client, command, *arguments, **options):
+        if "hello" in command:
+            barrier.wait()
+        return run_command(client, command, *arguments, **options)
+
+    database.shipments.insert_one({})
+    monkeypatch.setattr(Client, "run_command", run_hello_together)
+    descriptions = map_in_threads(describe_shipments, [get_url(database)] * 2, 2)
+    assert [description.estimated_row_count for description in descriptions] == [1, 1]
 
 
 def test_undeclared_table(database):

@@ -8,7 +8,7 @@ import time
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import partial
 from typing import Any, Self
 
 import pymongo
@@ -140,6 +140,7 @@ class Client:
         self.shard_names: set[str] = set()
         self._removed_shard_names: set[str] = set()
         self._context = context
+        self._hello: RawBSONDocument | None = None
         self._router_address: tuple[str, int | None] | None = None
         try:
             self._client: pymongo.MongoClient[Any] = pymongo.MongoClient(
@@ -174,10 +175,13 @@ class Client:
         with suppress(PyMongoError), pymongo.timeout(1):
             self._client.close()
 
-    @cached_property
+    @property
     def hello(self) -> RawBSONDocument:
         """The server's description of itself, as of the first use."""
-        return self.run_command({"hello": 1})
+        # In Python 3.11, `cached_property` would hold one lock for the clients of all shards.
+        if self._hello is None:
+            self._hello = self.run_command({"hello": 1})
+        return self._hello
 
     @property
     def is_sharded(self) -> bool:
