@@ -39,8 +39,6 @@ SELECT pg_current_wal_flush_lsn() - %s::pg_lsn >= 256 << 20
 """
 _CHECK_INTERVAL = 1.0
 _RETRY_DELAY = 60.0
-_MAX_RANGE_SECONDS = 20.0
-_MAX_CURRENT_RANGE_SECONDS = 5.0
 # The server spends time on each field that a projection walks past.
 _CHEAP_FIELD_COUNT, _BILLED_FIELD_COUNT = 8, 128
 _logger = logging.getLogger(__name__)
@@ -139,14 +137,10 @@ class LogReader:
     def _choose_reader(self) -> None:
         reader, copy_count = self._reader, self._pool.context.config.catch_up_parallelism
         if isinstance(reader, PollingReader):
-            # An old open transaction makes every call read the WAL from that transaction's start.
-            is_slow = reader.range_seconds > (
-                _MAX_CURRENT_RANGE_SECONDS if reader.is_current else _MAX_RANGE_SECONDS
-            )
             if reader.is_slot_current and not self._prefers_polling:
                 self._start_streaming()
-            elif is_slow:
-                self._postpone_polling(CrossfeedError(f"a call took {reader.range_seconds:.0f} seconds"))
+            elif seconds := reader.slow_call_seconds:
+                self._postpone_polling(CrossfeedError(f"a call took {seconds:.0f} seconds"))
                 self._start_streaming()
             return
         if reader.has_ended_open_transaction:
@@ -172,8 +166,9 @@ class LogReader:
         reader.release_slot()
 
     def _build_projection(self) -> Projection:
+        """Another thread calls this."""
         field_count = _BILLED_FIELD_COUNT if self._prefers_polling else _CHEAP_FIELD_COUNT
-        return Projection(self._relations.values(), self._column_names, field_count)
+        return Projection(self._relations.copy().values(), self._column_names, field_count)
 
     def _postpone_polling(self, error: CrossfeedError) -> None:
         if isinstance(error, LogGapError):

@@ -6,6 +6,7 @@ slot is only advanced to durable positions, so any failure can fall back to stre
 
 A copy reaches its range by reading the WAL before it, and its next call reads most of that again, because a
 call moves the restart point by only one step. So each range gets a new copy of the preceding range's copy.
+A thread of its own starts the ranges, so the server goes on decoding while the caller processes a result.
 """
 
 import contextlib
@@ -14,11 +15,13 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent import futures
+from typing import NamedTuple
 
 import numpy as np
 import psycopg
 
 from crossfeed.model.errors import TransientError
+from crossfeed.model.spans import record_span
 from crossfeed.sources.postgres.client.connection import (
     LONG_TIMEOUT_SECONDS,
     ConnectionPool,
@@ -34,6 +37,10 @@ from crossfeed.sources.postgres.log.slot_copy import SlotCopy, advance_slot
 
 MIN_RANGE_SIZE, _FIRST_RANGE_SIZE, _MAX_RANGE_SIZE = 16 << 20, 64 << 20, 1 << 30
 _TARGET_RESULT_BYTES = 64 << 20
+_TARGET_CALL_SECONDS = 10.0
+_MAX_CALL_SECONDS, _MAX_CURRENT_CALL_SECONDS = 20.0, 5.0
+_MAX_REREAD_RATIO = 4
+_BUFFERED_RANGE_COUNT = 2
 _MAX_PART_MESSAGE_COUNT = 250_000
 _MIN_POLL_INTERVAL, _MAX_POLL_INTERVAL = 0.25, 1.0
 _REQUEST_INTERVAL = 0.05
@@ -45,11 +52,17 @@ _FREE_SLOTS_QUERY = (
 _SNAPSHOT_PRIVILEGE_QUERY = "SELECT has_function_privilege(to_regproc('pg_log_standby_snapshot'), 'EXECUTE')"
 
 
+class _Range(NamedTuple):
+    copy: SlotCopy
+    result: futures.Future[list[LogPart]]
+
+
 class PollingReader:
     """Reads from `start_lsn` with up to `copy_count` copies, and at most half of the server's free slots.
 
     Attributes:
-        range_seconds: How long the server took to decode the last range.
+        slow_call_seconds: If not 0, the last call took so long that a stream would be faster. An old open
+            transaction makes every call read the WAL from that transaction's start.
     """
 
     def __init__(
@@ -60,27 +73,29 @@ class PollingReader:
         build_projection: Callable[[], Projection],
     ) -> None:
         self._head_lsn = self._requested_lsn = self._lsn = start_lsn
-        self.range_seconds = 0.0
+        self.slow_call_seconds = self._call_seconds = 0.0
         self._pool = pool
         self._build_projection = build_projection
-        self._executor = futures.ThreadPoolExecutor(copy_count + 1, "postgres-poll")
+        self._executor = futures.ThreadPoolExecutor(copy_count + 2, "postgres-poll")
         self._is_closed = threading.Event()
-        self._ranges: deque[tuple[SlotCopy, futures.Future[list[LogPart]]]] = deque()
+        self._has_changed = threading.Event()  # Wakes the dispatcher.
+        self._results: deque[futures.Future[list[LogPart]]] = deque()
+        self._has_results = threading.Event()
         self._parts: Iterator[LogPart] = iter(())
         self._range_size = _FIRST_RANGE_SIZE
-        self._requested_at = self._head_read_at = 0.0
+        self._head_read_at = 0.0
         self._durable_lsn = self._current_advance_count = 0
         with pool.acquire_reserved() as connection:
             self._copy_count = min(copy_count, connection.query(_FREE_SLOTS_QUERY)[0][0] // 2)
             [(self._can_log_snapshot,)] = connection.query(_SNAPSHOT_PRIVILEGE_QUERY)
         if not self._copy_count:
             raise TransientError("fewer than 2 replication slots are free")
-        self._last_copy = self._create_copy(None)
+        self._dispatcher = self._executor.submit(self._dispatch_ranges, self._create_copy(None))
         self._advancer = self._executor.submit(self._advance_slot_periodically)
 
     @property
     def is_current(self) -> bool:
-        return self._head_lsn - self._lsn < _MAX_CURRENT_BACKLOG_BYTES and self.range_seconds > 0
+        return self._head_lsn - self._lsn < _MAX_CURRENT_BACKLOG_BYTES and self._head_read_at > 0
 
     @property
     def is_slot_current(self) -> bool:
@@ -93,16 +108,19 @@ class PollingReader:
             return part
         if self._advancer.done():
             self._advancer.result()
-        self._request_ranges()
-        if not self._ranges:
-            time.sleep(min(duration, _MIN_POLL_INTERVAL))
-            return LogPart(Messages.from_bytes(), self._lsn)
-        if not futures.wait([self._ranges[0][1]], min(duration, _REQUEST_INTERVAL)).done:
+        self._update_head()
+        self._has_results.clear()
+        if not self._results:
+            if self._dispatcher.done():
+                self._dispatcher.result()
+            self._has_results.wait(min(duration, _MIN_POLL_INTERVAL))
+            if not self._results:
+                return LogPart(Messages.from_bytes(), self._lsn)
+        if not futures.wait([self._results[0]], min(duration, _REQUEST_INTERVAL)).done:
             return None
-        results = self._ranges[0][1].result()
-        if (copy := self._ranges.popleft()[0]) is not self._last_copy:
-            copy.connection.close()
-        self._request_ranges()
+        results = self._results[0].result()
+        self._results.popleft()
+        self._has_changed.set()
         self._lsn = max([self._lsn, *(result.lsn or 0 for result in results)])
         self._parts = (part for result in results for part in _split_part(result))
         return next(self._parts, None)
@@ -112,67 +130,95 @@ class PollingReader:
 
     def close(self) -> None:
         self._is_closed.set()
-        if not self._ranges:
-            self._last_copy.connection.close()
-        for copy, result in self._ranges:
-            result.add_done_callback(lambda _, copy=copy: copy.connection.close())  # type: ignore[misc]
-        self._executor.shutdown(wait=False)
+        self._has_changed.set()
 
     def release_slot(self) -> None:
         """Close the copies, and wait until the pipeline's slot is not being advanced."""
         self.close()
         futures.wait([self._advancer])
 
-    def _request_ranges(self) -> None:
-        if self._head_lsn - self._requested_lsn >= self._range_size:
-            if time.monotonic() - self._head_read_at >= _MAX_POLL_INTERVAL:
-                self._read_head()  # A call may take a minute, so this is what notices a silent server.
-        else:
-            # Each call reads the WAL again from the slot's restart point, so calls should not be continuous.
-            interval = min(max(4 * self.range_seconds, _MIN_POLL_INTERVAL), _MAX_POLL_INTERVAL)
-            if time.monotonic() - self._requested_at < interval:
-                return
-            self._read_head()
-        while len(self._ranges) < self._copy_count:
-            size = min(self._head_lsn - self._requested_lsn, self._range_size)
-            copy = self._last_copy
-            if self._ranges:
-                if size < min(self._range_size, _FIRST_RANGE_SIZE) or not copy.has_reached_range.is_set():
-                    break
-                copy = self._last_copy = self._create_copy(copy)
-            arguments = (copy, self._requested_lsn, max(size, 0), self._build_projection())
-            self._ranges.append((copy, self._executor.submit(self._read_range, *arguments)))
-            self._requested_lsn, self._requested_at = self._requested_lsn + max(size, 0), time.monotonic()
+    def _update_head(self) -> None:
+        """A call may take a minute, so this is also what notices a silent server."""
+        # Each call reads the WAL again from the slot's restart point, so calls should not be continuous.
+        interval = min(max(4 * self._call_seconds, _MIN_POLL_INTERVAL), _MAX_POLL_INTERVAL)
+        if time.monotonic() - self._head_read_at >= interval:
+            with self._pool.acquire_reserved() as connection:
+                self._head_lsn, self._head_read_at = fetch_flush_lsn(connection), time.monotonic()
+            self._has_changed.set()
 
-    def _read_head(self) -> None:
-        with self._pool.acquire_reserved() as connection:
-            self._head_lsn, self._head_read_at = fetch_flush_lsn(connection), time.monotonic()
+    def _dispatch_ranges(self, copy: SlotCopy) -> None:
+        """Start ranges until the reader is closed or one has failed. Only this thread closes a copy."""
+        ranges: list[_Range] = []  # Those whose copy is open. The last one has `copy`.
+        try:
+            while not self._is_closed.is_set():
+                self._has_changed.wait(_REQUEST_INTERVAL if ranges else _MAX_POLL_INTERVAL)
+                self._has_changed.clear()
+                finished = [item for item in ranges if item.result.done()]
+                if any(item.result.exception() for item in finished):
+                    return
+                ranges = [item for item in ranges if item not in finished]
+                for item in finished:
+                    if item.copy is not copy:
+                        item.copy.connection.close()
+                is_copy_busy = bool(ranges) and ranges[-1].copy is copy
+                if not (size := self._choose_range_size(len(ranges))):
+                    continue
+                if is_copy_busy:
+                    if not copy.has_reached_range.is_set():
+                        continue
+                    copy = self._create_copy(copy)
+                arguments = (copy, self._requested_lsn, size, self._build_projection())
+                ranges.append(_Range(copy, result := self._executor.submit(self._read_range, *arguments)))
+                result.add_done_callback(lambda _: self._has_changed.set())
+                self._requested_lsn += size
+                self._results.append(result)
+                self._has_results.set()
+        finally:
+            self._executor.shutdown(wait=False)
+            if not any(item.copy is copy for item in ranges):
+                copy.connection.close()
+            for item in ranges:
+                item.result.add_done_callback(lambda _, item=item: item.copy.connection.close())  # type: ignore[misc]
+
+    def _choose_range_size(self, running_count: int) -> int:
+        """Return 0 unless a range should start. The end of a backlog is divided among the copies."""
+        if (
+            running_count >= self._copy_count
+            or len(self._results) >= self._copy_count + _BUFFERED_RANGE_COUNT
+        ):
+            return 0
+        backlog = max(self._head_lsn - self._requested_lsn, 0)
+        size = min(backlog, self._range_size, max(backlog // self._copy_count, 2 * _FIRST_RANGE_SIZE))
+        return 0 if running_count and size < min(self._range_size, _FIRST_RANGE_SIZE) else size
 
     def _create_copy(self, original: SlotCopy | None) -> SlotCopy:
         with translate_errors(self._pool.context):
             copy = SlotCopy(self._pool, original)
-        copy.connection.cancelled = self._is_closed
-        try:
-            with self._pool.acquire_reserved() as connection:  # The slot may have been replaced meanwhile.
-                check_slot(connection, self._lsn)
-        except BaseException:
-            copy.connection.close()
-            raise
+            copy.connection.cancelled = self._is_closed
+            try:
+                check_slot(copy.connection, self._lsn)  # The slot may have been replaced meanwhile.
+            except BaseException:
+                copy.connection.close()
+                raise
         return copy
 
     def _read_range(self, copy: SlotCopy, start_lsn: int, size: int, projection: Projection) -> list[LogPart]:
         started_at = time.monotonic()
-        with translate_errors(self._pool.context):
-            if self._can_log_snapshot and 1 << 20 < size < self._range_size:
+        with record_span("decode range", f"{start_lsn}+{size}"), translate_errors(self._pool.context):
+            if self._can_log_snapshot and size > 1 << 20 and start_lsn + size >= self._head_lsn:
                 copy.connection.query("SELECT pg_log_standby_snapshot()")  # A later restart point.
             parts = copy.read_range(start_lsn, start_lsn + size, projection)
-            self.range_seconds = time.monotonic() - started_at
+            self._call_seconds = seconds = time.monotonic() - started_at
+            max_seconds = _MAX_CURRENT_CALL_SECONDS if size < MIN_RANGE_SIZE else _MAX_CALL_SECONDS
+            is_slow = (
+                seconds > max_seconds and start_lsn - copy.fetch_restart_lsn() > _MAX_REREAD_RATIO * size
+            )
+            self.slow_call_seconds = seconds if is_slow else 0.0
             copy.wait_for_standbys()
         if size >= MIN_RANGE_SIZE:
             byte_count = 1 + sum(int(part.messages.ends[-1]) for part in parts if len(part.messages))
-            self._range_size = min(
-                max(size * _TARGET_RESULT_BYTES // byte_count, MIN_RANGE_SIZE), _MAX_RANGE_SIZE
-            )
+            factor = min(_TARGET_RESULT_BYTES / byte_count, _TARGET_CALL_SECONDS / seconds)
+            self._range_size = min(max(int(size * factor), MIN_RANGE_SIZE), _MAX_RANGE_SIZE)
         return parts
 
     def _advance_slot_periodically(self) -> None:

@@ -13,6 +13,7 @@ import threading
 import time
 
 from crossfeed.model.errors import TransientError
+from crossfeed.model.spans import record_wait
 from crossfeed.sources.postgres.client.connection import Connection, ConnectionPool
 from crossfeed.sources.postgres.client.copy_stream import COPY_HEADER_SIZE, CopyStream
 from crossfeed.sources.postgres.client.names import get_copy_prefix, get_object_name
@@ -39,7 +40,9 @@ COPY (SELECT {message} FROM pg_logical_slot_get_binary_changes('{name}', '{end}'
     'proto_version', '2', 'publication_names', '{publication}', 'binary', 'true', 'streaming', 'true')
 WHERE get_byte(data, 0) NOT IN (67, 79, 89)) TO STDOUT (FORMAT binary)
 """
-_POSITION_QUERY = "SELECT confirmed_flush_lsn::text FROM pg_replication_slots WHERE slot_name = %s"
+_POSITIONS_QUERY = """
+SELECT confirmed_flush_lsn::text, restart_lsn::text FROM pg_replication_slots WHERE slot_name = %s
+"""
 _LATE_STANDBYS_QUERY = """
 SELECT name FROM string_to_table(
     lower(translate(current_setting('synchronized_standby_slots', true), '" ', '')), ',') AS name
@@ -85,7 +88,8 @@ class SlotCopy:
     def read_range(self, start_lsn: int, end_lsn: int, projection: Projection) -> list[LogPart]:
         """Return the transactions that commit from `start_lsn` to before `end_lsn`, and possibly one more."""
         if self.lsn < start_lsn:
-            advance_slot(self.connection, self._name, start_lsn, 2 * _CALL_TIMEOUT_SECONDS)
+            with record_wait("advance"):
+                advance_slot(self.connection, self._name, start_lsn, 2 * _CALL_TIMEOUT_SECONDS)
         self.has_reached_range.set()
         parts, byte_limit = [], _MAX_RANGE_BYTES
         while self.lsn < end_lsn:
@@ -94,13 +98,17 @@ class SlotCopy:
                 raise UnpollableRangeError("the columns of a table have moved", end_lsn)
             previous_lsn, self.lsn = (
                 self.lsn,
-                parse_lsn(self.connection.query(_POSITION_QUERY, [self._name])[0][0]),
+                parse_lsn(self.connection.query(_POSITIONS_QUERY, [self._name])[0][0]),
             )
             if self.lsn <= previous_lsn:
                 raise UnpollableRangeError("a call made no progress", end_lsn)
             parts.append(LogPart(messages, self.lsn))
             byte_limit -= int(messages.ends[-1]) if len(messages) else 0
         return parts
+
+    def fetch_restart_lsn(self) -> int:
+        """Return where the next call would begin to read the WAL."""
+        return parse_lsn(self.connection.query(_POSITIONS_QUERY, [self._name])[0][1])
 
     def wait_for_standbys(self) -> None:
         """Unlike the slot, its copy returns commits that the standbys would lose in a failover."""
