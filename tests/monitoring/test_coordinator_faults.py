@@ -7,7 +7,8 @@ from types import SimpleNamespace
 import pytest
 import urllib3
 
-from crossfeed.cluster.coordinator.nodes.membership import Membership, Worker
+from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
 from crossfeed.config.monitoring import MonitoringConfig
 from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address

@@ -129,6 +129,9 @@ def run_node(
     advertise: Annotated[
         str | None, typer.Option(metavar="HOST", help="The name by which other nodes reach this one.")
     ] = None,
+    zone: Annotated[
+        str, typer.Option(metavar="NAME", help="Copies and replicas are spread over zones, and then hosts.")
+    ] = "",
     source: Annotated[str, typer.Option(help="For capture, the source's name.")] = "",
     shard: Annotated[int, typer.Option(help="For capture, the index into the source's urls.")] = 0,
     workers: WorkerCount = 2,
@@ -181,18 +184,11 @@ def run_node(
             lambda: asyncio.to_thread(CoordinatorClock.from_record, storage.metadata, role is Role.CAPTURE)
         )
         network = Network(config.cluster, storage.pipeline_id)
+        report_settings = partial(build_settings_report, watcher)
+        node = Node(config, storage, network, address, advertise, clock, report_settings, zone)
         tasks = [
-            run_role(
-                Node(
-                    config,
-                    storage,
-                    network,
-                    address,
-                    advertise,
-                    clock,
-                    partial(build_settings_report, watcher),
-                )
-            ),
+            run_role(node),
+            node.shutdown.exit_at_signal(),
             PipelineGuard(storage).raise_on_replacement(_REPLACEMENT_CHECK_INTERVAL * config.polling_scale),
         ]
         finished, _ = await asyncio.wait(

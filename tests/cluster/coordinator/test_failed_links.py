@@ -5,8 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from crossfeed.cluster.coordinator.nodes.membership import Membership, Worker
+from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
+from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
 from crossfeed.cluster.coordinator.steps.step_runner import run_step
 from crossfeed.cluster.transport.connection import PeerUnreachableError
 from crossfeed.cluster.transport.messages import Attempt, NodeProbed, ProbeNode, ReplicaId, RunStep

@@ -1,6 +1,7 @@
 import asyncio
 from collections import Counter
-from types import SimpleNamespace
+from itertools import chain
+from unittest.mock import Mock
 
 import pytest
 from hypothesis import given
@@ -8,10 +9,12 @@ from hypothesis import strategies as st
 
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.placement import (
+    FailureDomain,
     get_single_range_limit,
     is_resize_useful,
     place_ranges,
 )
+from crossfeed.cluster.coordinator.nodes.shard_placement import ShardPlacement
 from crossfeed.cluster.transport.messages import ReplicaId, WorkerHello
 from crossfeed.model.addresses import Address
 
@@ -44,8 +47,70 @@ def test_new_worker_takes_one_range_from_an_overloaded_one():
 
 def test_standby_is_on_another_host_than_its_primary():
     workers = [f"{host}{index}" for host in "abcd" for index in range(8)]
-    placement = place_ranges([[]] * 32, workers, 1, get_host=lambda worker: worker[0])
+    placement = place_ranges([[]] * 32, workers, 1, lambda worker: FailureDomain("", worker[0]))
     assert all(primary[0] != standby[0] for primary, standby in placement)
+
+
+def get_domain(name):
+    """A node's name is its zone, its host and an index."""
+    return FailureDomain(name[0], name[1])
+
+
+def assert_is_spread(holders, nodes):
+    for length in (1, 2):
+        assert len({name[:length] for name in holders}) >= min(2, len({name[:length] for name in nodes}))
+
+
+node_names = st.lists(st.from_regex(r"[abc][xy][0-2]", fullmatch=True), min_size=2, unique=True)
+
+
+@given(st.integers(1, 12), st.integers(1, 3), st.lists(node_names, min_size=1, max_size=5))
+def test_copies_are_spread_over_zones_and_then_hosts(range_count, standby_count, memberships):
+    placement = [[] for _ in range(range_count)]
+    for workers in memberships:
+        placement = place_ranges(placement, workers, standby_count, get_domain)
+        for holders in placement:
+            assert len(holders) == len(set(holders) & set(workers)) == min(1 + standby_count, len(workers))
+            assert_is_spread(holders, workers)
+
+
+def test_equal_zones_get_equal_copies():
+    workers = [f"{zone}{host}0" for zone in "abc" for host in "wxyz"]
+    copies = Counter(chain(*place_ranges([[]] * 12, workers, 1, get_domain)))
+    assert max(copies.values()) - min(copies[worker] for worker in workers) <= 2
+
+
+def join_query_nodes(names, shard_count):
+    domains, indexes = {}, {}
+    for name in names:
+        domains[name] = get_domain(name)
+        (placement := ShardPlacement(shard_count, domains, indexes)).add_node(name)
+        indexes = {node: index for index, nodes in enumerate(placement.replicas) for node in nodes}
+    return placement
+
+
+@given(st.sampled_from(["abc", "ab", "abcd"]), st.integers(1, 3), st.booleans(), st.randoms())
+def test_query_replicas_become_spread_without_uncovering_a_shard(letters, size, are_zones, generator):
+    domains = [f"{letter}x" if are_zones else f"a{letter}" for letter in letters]
+    names = [f"{domain}{index}" for domain in domains for index in range(2 * size)]
+    generator.shuffle(names)
+    placement = join_query_nodes(names, len(names) // 2)
+    for _ in range(len(names)):  # The moved nodes have loaded their shards before each round.
+        ready_nodes = set(names)
+        while moves := placement.find_moves(ready_nodes):
+            placement.apply_moves(moves)
+            ready_nodes -= moves.keys()
+            assert all(ready_nodes.intersection(replicas) for replicas in placement.replicas)
+    for replicas in placement.replicas:
+        assert len(replicas) == 2
+        assert_is_spread(replicas, names)
+
+
+@pytest.mark.parametrize("hosts", ["xyzxyz", "xxyyzz", "xyzzyx"])
+def test_query_replicas_that_join_in_turn_need_no_move(hosts):
+    names = [f"a{host}{index}" for index, host in enumerate(hosts)]
+    for replicas in join_query_nodes(names, 3).replicas:
+        assert_is_spread(replicas, names)
 
 
 @pytest.mark.parametrize(
@@ -61,7 +126,7 @@ def test_builds_with_one_range_are_balanced_and_stay_where_they_have_run():
         membership = Membership(3, 1, 0.0)
         for port in range(3):
             hello = WorkerHello(Address("127.0.0.1", port), [(ReplicaId(port, 1, 0), True)])
-            membership.handle_message(SimpleNamespace(closed=asyncio.Event()), hello)
+            membership.handle_message(Mock(closed=asyncio.Event()), hello)
         membership.refresh()
         assert membership.range_count == 3
         return [membership.get_build_placement(build, 1)[0][0].address.port for build in range(30)]

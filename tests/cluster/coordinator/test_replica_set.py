@@ -10,7 +10,14 @@ import pytest
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.replica_set import ReplicaSet
 from crossfeed.cluster.transport.connection import PeerUnreachableError
-from crossfeed.cluster.transport.messages import Done, ReleaseReplica, ReplicaId, WorkerHello
+from crossfeed.cluster.transport.messages import (
+    Done,
+    HandoverDone,
+    NodeState,
+    ReleaseReplica,
+    ReplicaId,
+    WorkerHello,
+)
 from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.addresses import Address
@@ -40,6 +47,8 @@ class Cluster:
         async def handle_request(connection, message, payload):
             if isinstance(message, ReleaseReplica):
                 self.held[connection].discard(message.replica_id)
+            elif isinstance(message, HandoverDone):
+                connection.close()
             elif is_disk_full:
                 raise PeerUnreachableError("the disk is full", address)
             elif message.replica_id not in self.held[connection]:
@@ -271,3 +280,22 @@ def test_worker_that_fails_again_in_its_quarantine_yields_to_a_demoted_standby()
         assert runners[0].worker is standby
 
     asyncio.run(fail_steps())
+
+
+def test_stopping_worker_runs_its_range_until_another_has_loaded_it():
+    async def stop_worker():
+        cluster = Cluster(1, standby_count=0, shrink_delay=math.inf)
+        stopping = await cluster.add_worker()
+        await cluster.wait_for_runners(1, {1: 1})
+        cluster.may_load.clear()
+        successor = await cluster.add_worker()
+        await stopping.request(NodeState(is_stopping=True), Done)
+        await cluster.wait_for_runners(1, {1: 2})
+        assert not stopping.closed.is_set()
+        cluster.may_load.set()
+        await cluster.wait_for_runners(1, {1: 1})
+        cluster.membership.refresh()
+        await asyncio.wait_for(stopping.closed.wait(), 60)
+        assert cluster.held[successor]
+
+    asyncio.run(stop_worker())

@@ -7,8 +7,9 @@ import threading
 
 import pytest
 
-from crossfeed.cluster.coordinator.nodes.membership import Membership, Worker
+from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
+from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
 from crossfeed.cluster.runtime.health import measure_delay
 from crossfeed.cluster.runtime.lease import Lease, get_min_tenure
 from crossfeed.cluster.runtime.node import ignore_message

@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from crossfeed.cluster.coordinator.access_paths.controller import AccessController, StepAccess
 from crossfeed.cluster.coordinator.builds.transitions import BuildState
 from crossfeed.cluster.coordinator.commits.view_store import ViewStore, open_view_record
-from crossfeed.cluster.coordinator.nodes.membership import Membership, Worker
+from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
+from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
 from crossfeed.cluster.coordinator.steps.attempts import PlannedVersion, VersionChain
 from crossfeed.cluster.coordinator.steps.scheduling import Schedule
 from crossfeed.cluster.transport.messages import ReplicaId, StepDone

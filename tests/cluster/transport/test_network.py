@@ -1,10 +1,12 @@
 import asyncio
+import re
 import subprocess
 
 import pyarrow as pa
 import pytest
 
 from crossfeed.cluster.runtime.node import ignore_message, wait_for_event
+from crossfeed.cluster.transport import network
 from crossfeed.cluster.transport.messages import CompactorHello, Done, FragmentDone, StepDone
 from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import SECRET_VARIABLE, ClusterConfig, Config, MetadataConfig, StorageConfig
@@ -63,6 +65,26 @@ def test_handler_error_keeps_its_type():
 def test_node_of_another_cluster_is_refused(difference):
     with pytest.raises(TransientError, match="another cluster secret"):
         asyncio.run(send_payload(create_network(), create_network(**difference), 1))
+
+
+@pytest.mark.parametrize(
+    ("nonce_prefix", "release"), [(b"cf 9.12 ", "9.12"), (b"", "0.3 or earlier")], ids=["later", "earlier"]
+)
+def test_nodes_of_different_releases_refuse_each_other(monkeypatch, caplog, nonce_prefix, release):
+    nonces = iter([network._create_nonce(), nonce_prefix.ljust(32, b"x")])
+    monkeypatch.setattr(network, "_create_nonce", lambda: next(nonces))
+    with pytest.raises(TransientError, match=f"runs Crossfeed .*{release}"):
+        asyncio.run(send_payload(create_network(), create_network(), 1))
+    assert re.search(f"refused a connection: .*{release}", caplog.text)
+
+
+def test_patch_releases_can_be_mixed(monkeypatch):
+    nonce = network._create_nonce()
+    monkeypatch.setattr(network, "__version__", f"{network.__version__.rpartition('.')[0]}.99")
+    network._check_release(network._create_nonce(), nonce, "the peer")
+    monkeypatch.setattr(network, "__version__", "0.99.0")
+    with pytest.raises(network.IncompatibleReleaseError):
+        network._check_release(network._create_nonce(), nonce, "the peer")
 
 
 def test_tls_accepts_only_the_cluster_authority(tmp_path):

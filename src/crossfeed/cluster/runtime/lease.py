@@ -53,7 +53,17 @@ _PROBE_INTERVAL, _MAX_BACKLOG_PROBE_INTERVAL = 2.0, 120.0
 _FIRST_TENURE, _TENURE_FACTOR, _MAX_TENURE = 10.0, 4, 3600.0
 _WARNING_INTERVALS = (1.0, 30.0)
 _PARTITION_KEY = "leases/coordinator-partition"
+_RELEASE_TIMEOUT = 2.0
+_held_leases: "dict[Lease, threading.Thread]" = {}
+"""With the thread that renews each."""
 _logger = logging.getLogger(__name__)
+
+
+def release_held_leases() -> None:
+    """Abandon the leases of this process, and wait briefly until the metadata store has recorded that."""
+    for lease, renewer in _held_leases.copy().items():
+        lease.abandon()
+        renewer.join(_RELEASE_TIMEOUT)
 
 
 def report_partition(metadata: MetadataStore, epoch: int) -> None:
@@ -125,7 +135,8 @@ class Lease:
         self.epoch = self._record.value.epoch
         _logger.info("acquired %s with epoch %d", key, self.epoch)
         self._has_ended = threading.Event()
-        threading.Thread(target=self._renew_periodically, daemon=True).start()
+        (renewer := threading.Thread(target=self._renew_periodically, daemon=True)).start()
+        _held_leases[self] = renewer
         if store:
             threading.Thread(target=self._monitor_store, args=(store,), daemon=True).start()
         if store and measure_delay:
@@ -256,6 +267,7 @@ class Lease:
             self._record.write(replace(self._record.value, is_released=True))
         except FencedError:
             self._has_ended.set()
+        _held_leases.pop(self, None)
 
 
 _NO_HOLDER = LeaseRecord(0, "", None, is_released=True)

@@ -13,16 +13,21 @@ from crossfeed.cluster.runtime.backoff import Backoff
 from crossfeed.cluster.runtime.clock import CoordinatorClock
 from crossfeed.cluster.runtime.health import measure_delay
 from crossfeed.cluster.runtime.lease import COORDINATOR_LEASE_KEY, report_partition
+from crossfeed.cluster.runtime.shutdown import Shutdown
 from crossfeed.cluster.transport.connection import Connection, Handler
 from crossfeed.cluster.transport.messages import (
     ClockRead,
+    HandoverDone,
     LeaseOverdue,
     Message,
+    NodeState,
+    QueryNodeReport,
     ReadClock,
     ReportSettings,
     SettingsReport,
+    WorkerHello,
 )
-from crossfeed.cluster.transport.network import MAX_HANDSHAKE_TIMEOUT, Network
+from crossfeed.cluster.transport.network import MAX_HANDSHAKE_TIMEOUT, IncompatibleReleaseError, Network
 from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
@@ -50,6 +55,8 @@ class Node:
     advertised_host: str | None = None
     clock: CoordinatorClock = field(default_factory=CoordinatorClock)
     report_settings: Callable[[ReportSettings], SettingsReport] | None = None
+    zone: str = ""
+    shutdown: Shutdown = field(default_factory=Shutdown)
 
     async def answer_settings_request(
         self, connection: Connection, message: Message, payload: bytes
@@ -132,6 +139,10 @@ class CoordinatorLink:
         self._read_durations = (0.0, 0.0)
         self._next_poll_at = 0.0
         self._disconnected_poll_count = 0
+        self._release_errors = RepeatedErrorLog("waiting for another coordinator")
+        self._holds_rows = False
+        self._is_handed_over = asyncio.Event()
+        node.shutdown.add_handover(self._hand_over)
 
     @property
     def is_partitioned(self) -> bool:
@@ -191,6 +202,13 @@ class CoordinatorLink:
                 self._node.clock.add_sample(sent_at, reply.unix_time, time.monotonic())
                 await asyncio.sleep(CLOCK_SAMPLE_INTERVAL * self._node.config.polling_scale)
 
+    async def _hand_over(self) -> None:
+        """Return once the coordinator has moved this node's work, or is gone."""
+        if self._holds_rows and (connection := self._connection):
+            connection.notify(NodeState(self._node.zone, is_stopping=True))
+            while not (connection.closed.is_set() or await wait_for_event(self._is_handed_over, 0.1)):
+                pass
+
     async def _wait_for_next_poll(self) -> None:
         if self._connection is None:
             # One slow read is no sign of overload, and would delay a takeover by seconds.
@@ -210,6 +228,9 @@ class CoordinatorLink:
     ) -> Message | None:
         if isinstance(message, LeaseOverdue):
             self._next_poll_at = 0.0
+            return None
+        if isinstance(message, HandoverDone):
+            self._is_handed_over.set()
             return None
         if isinstance(message, ReportSettings):
             return await self._node.answer_settings_request(connection, message, payload)
@@ -239,10 +260,15 @@ class CoordinatorLink:
                     self._connection = await self._node.network.connect(
                         address, self._handle_message, MAX_HANDSHAKE_TIMEOUT
                     )
+            except IncompatibleReleaseError as error:
+                self._release_errors.set_error(str(error))
             except (TimeoutError, TransientError) as error:
                 _logger.debug("no connection to the coordinator: %r", error)
                 self._failed_lease = self._failed_lease or lease
             self._backoff.record_attempt()
         self._failed_lease, self._disconnected_poll_count = None, 0
+        if self._node.zone:
+            self.notify(NodeState(self._node.zone))
         if hello := self._create_hello():
+            self._holds_rows = isinstance(hello, WorkerHello | QueryNodeReport)
             self.notify(hello)

@@ -77,6 +77,17 @@ class WorkerHello(_Message, frozen=True):
     replicas: list[tuple[ReplicaId, bool]]
 
 
+class NodeState(_Message, frozen=True):
+    """Precedes a node's first message, and follows it at SIGTERM, unless it has the default values."""
+
+    zone: str = ""
+    is_stopping: bool = False
+
+
+class HandoverDone(_Message, frozen=True):
+    """Other nodes have taken over the work of this stopping one, or none can."""
+
+
 class LeaseOverdue(_Message, frozen=True):
     """The coordinator has not renewed its lease in time, so another one may have taken over."""
 
@@ -490,6 +501,8 @@ Message = (
     Done
     | Failure
     | WorkerHello
+    | NodeState
+    | HandoverDone
     | LeaseOverdue
     | CompactorHello
     | CaptureReport

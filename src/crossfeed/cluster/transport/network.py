@@ -3,16 +3,21 @@
 Each side proves the secret by an HMAC of both nonces and its side, so no proof is reusable. A proof allows
 offline guesses of the secret, so the server, to which anyone can connect, sends its own only after it has
 verified the client's.
+
+A nonce begins with its sender's release. Messages, and the plans in them, can change with each minor release,
+so the two sides refuse each other unless they differ only in the patch number.
 """
 
 import asyncio
 import hmac
 import logging
 import os
+import re
 import secrets
 import socket
 import ssl
 
+from crossfeed import __version__
 from crossfeed.cluster.transport.connection import Connection, Handler
 from crossfeed.config.pipeline import SECRET_VARIABLE, ClusterConfig
 from crossfeed.model.addresses import Address
@@ -21,10 +26,32 @@ from crossfeed.model.errors import ConfigError, TransientError
 MAX_HANDSHAKE_TIMEOUT = 20.0
 
 _NONCE_SIZE = _PROOF_SIZE = 32
+_RELEASE_PATTERN = re.compile(rb"cf (\d+\.\d+) ")
 _MISMATCH_MESSAGE = "the peer has another cluster secret or belongs to another pipeline"
 _CONNECTIONS_PER_TIMEOUT_SECOND = 150
 _STREAM_BUFFER_SIZE = 8 << 20
 _logger = logging.getLogger(__name__)
+
+
+class IncompatibleReleaseError(TransientError):
+    """The peer runs another minor release. It may be about to be upgraded."""
+
+
+def _create_nonce() -> bytes:
+    prefix = f"cf {'.'.join(__version__.split('.')[:2])} ".encode()
+    return prefix + secrets.token_bytes(_NONCE_SIZE - len(prefix))
+
+
+def _check_release(own_nonce: bytes, peer_nonce: bytes, peer_name: str) -> None:
+    own, peer = (
+        match[1].decode() if (match := _RELEASE_PATTERN.match(nonce)) else "0.3 or earlier"
+        for nonce in (own_nonce, peer_nonce)
+    )
+    if own != peer:
+        raise IncompatibleReleaseError(
+            f"{peer_name} runs Crossfeed {peer}, and this node runs {own}",
+            "Stop all nodes, and start them with one release. Only patch releases can be mixed.",
+        )
 
 
 def describe_bind_error(address: Address, error: OSError) -> ConfigError:
@@ -54,7 +81,10 @@ class Network:
             peer_name = str(Address(*writer.get_extra_info("peername")[:2]))
             try:
                 async with asyncio.timeout(MAX_HANDSHAKE_TIMEOUT):
-                    await self._authenticate_as_server(reader, writer)
+                    await self._authenticate_as_server(reader, writer, peer_name)
+            except IncompatibleReleaseError as error:
+                _logger.warning("refused a connection: %s", error)
+                writer.close()  # The peer needs the proof to report the same.
             except (OSError, EOFError) as error:
                 _logger.warning("refused a connection from %s: %r", peer_name, error)
                 writer.transport.abort()
@@ -84,7 +114,7 @@ class Network:
                     *address, ssl=self._client_tls, limit=_STREAM_BUFFER_SIZE
                 )
             async with asyncio.timeout(handshake_timeout or self._silence_timeout):
-                await self._authenticate_as_client(reader, writer)
+                await self._authenticate_as_client(reader, writer, str(address))
         except BaseException as error:
             if writer:
                 writer.transport.abort()
@@ -109,23 +139,25 @@ class Network:
             )
 
     async def _authenticate_as_server(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, peer_name: str
     ) -> None:
-        writer.write(server_nonce := secrets.token_bytes(_NONCE_SIZE))
+        writer.write(server_nonce := _create_nonce())
         nonces = await reader.readexactly(_NONCE_SIZE) + server_nonce
         await self._verify_proof(reader, b"client" + nonces)
         writer.write(self._compute_proof(b"server" + nonces))
+        _check_release(server_nonce, nonces[:_NONCE_SIZE], peer_name)
 
     async def _authenticate_as_client(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, peer_name: str
     ) -> None:
-        writer.write(client_nonce := secrets.token_bytes(_NONCE_SIZE))
+        writer.write(client_nonce := _create_nonce())
         nonces = client_nonce + await reader.readexactly(_NONCE_SIZE)
         writer.write(self._compute_proof(b"client" + nonces))
         try:
             await self._verify_proof(reader, b"server" + nonces)
         except (EOFError, ConnectionResetError):
             raise PermissionError(f"authentication was not answered; probably {_MISMATCH_MESSAGE}") from None
+        _check_release(client_nonce, nonces[_NONCE_SIZE:], peer_name)
 
     def _compute_proof(self, message: bytes) -> bytes:
         return hmac.digest(self._key, message, "sha256")

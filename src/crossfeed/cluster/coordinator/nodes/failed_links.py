@@ -6,7 +6,7 @@ its peers can be told from them only by its number of failed links.
 
 import time
 
-from crossfeed.cluster.coordinator.nodes.membership import Worker
+from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
 
 _RETENTION_SECONDS = 10.0
 """Covers several attempts at a version, and ends before a quarantine does."""

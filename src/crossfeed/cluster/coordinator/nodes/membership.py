@@ -1,13 +1,11 @@
 """The nodes that are connected to the coordinator, and what they last reported."""
 
 import asyncio
-import logging
 import math
 import time
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
 
-from crossfeed.cluster.coordinator.nodes.placement import is_resize_useful, place_ranges
+from crossfeed.cluster.coordinator.nodes.worker_pool import WorkerPool
 from crossfeed.cluster.transport.connection import Connection
 from crossfeed.cluster.transport.messages import (
     CaptureReport,
@@ -16,74 +14,33 @@ from crossfeed.cluster.transport.messages import (
     HeadRead,
     LookUpRows,
     Message,
+    NodeState,
     QueryNodeReport,
     ReadHead,
-    ReleaseReplica,
-    ReplicaId,
     RowsFound,
     ServedReport,
     ViewReport,
     WorkerHello,
 )
-from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TableAlteredError, TransientError
 from crossfeed.model.positions import LogOffset
 from crossfeed.model.schema import TableSchema
 from crossfeed.storage.records import ShardId
 
-_WORKER_ARRIVAL_TIMEOUT = 3.0
-_GROW_DELAY = 5.0
-_SINGLE_RANGES = 0
-"""Stands for the builds with one range, among the range counts whose placement is balanced."""
-_SIGNAL_INTERVAL_PER_RANGE = 0.0005
 _CAPTURE_ABSENCE_TIMEOUT = 10.0
-_QUARANTINE_DURATION = 20.0
 _COMPACTOR_DEMOTION_DURATION = 300.0
-_FIRST_CONNECTION_TIMEOUT = 10.0
 _LOOKUP_STARVATION_TIMEOUT = 30.0
 _MIN_REJECTION_COUNT = 3
 _RESTART_TIMEOUT = 300.0
-_logger = logging.getLogger(__name__)
 
 
-@dataclass(eq=False)
-class Worker:
-    """One connection from a worker.
-
-    Attributes:
-        replica_ids: The replicas that it may hold.
-        last_run_ids: Those that had last run steps when it connected.
-    """
-
-    connection: Connection
-    address: Address
-    replica_ids: set[ReplicaId] = field(default_factory=set)
-    last_run_ids: set[ReplicaId] = field(default_factory=set)
-    quarantined_until: float = 0.0
-
-    @property
-    def is_quarantined(self) -> bool:
-        return time.monotonic() <= self.quarantined_until
-
-    @property
-    def is_connected(self) -> bool:
-        return not self.connection.closed.is_set()
-
-    def release_replica(self, replica_id: ReplicaId) -> None:
-        self.replica_ids.discard(replica_id)
-        self.connection.notify(ReleaseReplica(replica_id))
-
-
-class Membership:
+class Membership(WorkerPool):
     """Holds no durable state: a new coordinator rebuilds it as the nodes reconnect.
 
     Attributes:
         get_time: The pipeline's clock, on which every `complete_at` is.
-        range_count: The number of ranges that views should have. It follows the number of workers.
-        next_change: Is set, and then replaced, when a node or a replica has news.
         deferred_reports: Those of captures that follow a later catalog than the maintainers.
         gateways: The objects that each gateway has pinned.
-        replica_loads: The replicas, of all views, whose rows are being loaded.
         looked_up_tables: The tables in which a worker has asked for a lookup.
         lookup_failures: By table label, the monotonic time and the cause of its last failed lookup of keys.
         alteration_times: By table label, the monotonic time at which DDL last failed a lookup.
@@ -98,9 +55,8 @@ class Membership:
         shrink_delay: float,
         get_time: Callable[[], float] = time.time,
     ) -> None:
+        super().__init__(range_count, standby_count, shrink_delay)
         self.get_time = get_time
-        self.range_count = range_count
-        self.workers: list[Worker] = []
         self.captures: dict[ShardId, CaptureReport] = {}
         self.gateways: dict[Connection, GatewayReport] = {}
         self.served_reports: dict[Connection, ServedReport] = {}
@@ -114,78 +70,12 @@ class Membership:
         self.alteration_times: dict[str, float] = {}
         self.starvation_times: dict[str, float] = {}
         self._rejection_times: dict[tuple[ShardId, str], dict[LogOffset, float]] = {}
-        self.replica_loads: set[tuple[Worker, ReplicaId]] = set()
         self._unreadable_objects: dict[Connection, tuple[str, ...]] = {}
-        self._standby_count = standby_count
-        self._shrink_delay = shrink_delay
-        self._usable_workers: list[Worker] | None = None
-        self._placements: dict[int, list[list[Worker]]] = {}
-        self._single_range_placements: dict[int, list[Worker]] = {}
-        self._balanced_counts: set[int] = set()
         self.capture_connections: dict[ShardId, Connection] = {}
         self._capture_seen_at: dict[ShardId, float] = {}
         self._catalog_revision = 0
         self.deferred_reports: dict[Connection, CaptureReport] = {}
-        self._started_at = time.monotonic()
-        self._workers_changed_at: float | None = None
-        self._max_worker_count = 0
-        self.is_lease_overdue = False
-        self._demoted_until: dict[Address, float] = {}
         self._compactor_demoted_until: dict[Connection, float] = {}
-        self._is_signal_pending = False
-        self.next_change = asyncio.Event()
-
-    @property
-    def placement(self) -> list[list[Worker]]:
-        return self.get_placement(self.range_count)
-
-    def get_placement(self, range_count: int) -> list[list[Worker]]:
-        """Return the primary and then the standbys of each of `range_count` ranges.
-
-        Until the workers have arrived, these are only the copies that exist.
-        """
-        placement = self._placements.get(range_count) or [[] for _ in range(range_count)]
-        if self._usable_workers is not None and range_count not in self._balanced_counts:
-            _logger.info("placing %d partition ranges on %d workers", range_count, len(self._usable_workers))
-            placement = self._place_ranges(placement)
-            self._balanced_counts.add(range_count)
-        self._placements[range_count] = placement
-        return list(map(self._sort_by_demotion, placement)) if self._demoted_until else placement
-
-    def _sort_by_demotion(self, workers: list[Worker]) -> list[Worker]:
-        """The worker that was demoted last is the least likely to have recovered."""
-        return sorted(workers, key=lambda worker: self._demoted_until.get(worker.address, 0.0))
-
-    def get_build_placement(self, build: int, range_count: int) -> list[list[Worker]]:
-        """Like `get_placement`, but all builds with one range are placed like the ranges of one view."""
-        if range_count > 1:
-            return self.get_placement(range_count)
-        placements = self._single_range_placements
-        if build not in placements:
-            placements[build] = []
-            self._balanced_counts.discard(_SINGLE_RANGES)
-        if self._usable_workers is not None and _SINGLE_RANGES not in self._balanced_counts:
-            placements.update(zip(placements, self._place_ranges([*placements.values()]), strict=True))
-            self._balanced_counts.add(_SINGLE_RANGES)
-        return [self._sort_by_demotion(placements[build])]
-
-    def forget_single_range(self, build: int) -> None:
-        self._single_range_placements.pop(build, None)
-
-    def _place_ranges(self, previous: list[list[Worker]]) -> list[list[Worker]]:
-        workers = self._usable_workers or []
-        return place_ranges(previous, workers, self._standby_count, lambda worker: worker.address.host)
-
-    def signal_change(self) -> None:
-        """Set `next_change`. A waiter's work grows with the ranges, so more ranges combine more signals."""
-
-        def set_event() -> None:
-            self.next_change.set()
-            self.next_change, self._is_signal_pending = asyncio.Event(), False
-
-        if not self._is_signal_pending:
-            self._is_signal_pending = True
-            asyncio.get_running_loop().call_later(_SIGNAL_INTERVAL_PER_RANGE * self.range_count, set_event)
 
     def list_unreadable_objects(self, prefix: str) -> set[str]:
         """Return the objects in the directory `prefix` that a node reports as missing or corrupt."""
@@ -198,6 +88,9 @@ class Membership:
         match message:
             case WorkerHello():
                 self._add_worker(connection, message)
+            case NodeState():
+                self._node_states[connection] = message
+                self.serving_changed.set()
             case CompactorHello():
                 self.compactors.append(connection)
             case GatewayReport():
@@ -217,12 +110,8 @@ class Membership:
 
     def refresh(self) -> None:
         """Forget disconnected nodes, and choose the number of ranges and the workers for them."""
+        self._refresh_workers()
         now = time.monotonic()
-        connected = [worker for worker in self.workers if worker.is_connected]
-        if connected != self.workers:
-            self.workers, self._workers_changed_at = connected, now
-        self._max_worker_count = max(self._max_worker_count, len(connected))
-        self._demoted_until = {key: end for key, end in self._demoted_until.items() if end > now}
         self.compactors = [item for item in self.compactors if not item.closed.is_set()]
         self._compactor_demoted_until = {
             key: end for key, end in self._compactor_demoted_until.items() if end > now
@@ -244,62 +133,19 @@ class Membership:
         for shard_id, connection in self.capture_connections.items():
             if not connection.closed.is_set():
                 self._capture_seen_at[shard_id] = now
-        if self._workers_changed_at is None:
-            return
-        worker_count, stable_seconds = len(self.workers), now - self._workers_changed_at
-        is_arriving = worker_count < self.range_count and stable_seconds < _WORKER_ARRIVAL_TIMEOUT
-        if self._usable_workers is None and is_arriving:
-            return
-        usable = [worker for worker in self.workers if not worker.is_quarantined] or list(self.workers)
-        if usable != self._usable_workers:
-            self._usable_workers = usable
-            self._balanced_counts.clear()
-        delay = _GROW_DELAY if worker_count > self.range_count else self._shrink_delay
-        if stable_seconds >= delay and is_resize_useful(self.range_count, worker_count):
-            self.range_count = worker_count
 
     def is_isolated(self) -> bool:
         """Return whether no node is connected, although one has been or has had the time."""
         has_captures = any(not item.closed.is_set() for item in self.capture_connections.values())
         if self.workers or self.compactors or self.gateways or has_captures:
             return False
-        has_timed_out = time.monotonic() - self._started_at > _FIRST_CONNECTION_TIMEOUT
-        return self._workers_changed_at is not None or has_timed_out
-
-    def may_have_successor(self) -> bool:
-        """An outage of the metadata store also prevents renewals, but no worker leaves because of it."""
-        return self.is_lease_overdue and len(self.workers) < self._max_worker_count
-
-    def has_lost_most_workers(self) -> bool:
-        """Return whether under half of the most that were connected are left, or none has come in time."""
-        if not self._max_worker_count:
-            return time.monotonic() - self._started_at > _FIRST_CONNECTION_TIMEOUT
-        return 2 * len(self.workers) < self._max_worker_count
-
-    def demote_worker(self, address: Address) -> None:
-        """Run a worker's ranges on their standbys for a while. It keeps its copies, so nothing is loaded."""
-        self._demoted_until[address] = time.monotonic() + _QUARANTINE_DURATION
-
-    def is_demoted(self, worker: Worker) -> bool:
-        return worker.address in self._demoted_until
+        return self._workers_changed_at is not None or self._is_first_connection_overdue()
 
     def demote_compactor(self, compactor: Connection) -> None:
         self._compactor_demoted_until[compactor] = time.monotonic() + _COMPACTOR_DEMOTION_DURATION
 
     def list_undemoted_compactors(self) -> list[Connection]:
         return [item for item in self.compactors if item not in self._compactor_demoted_until]
-
-    def quarantine_worker(self, address: Address) -> None:
-        """Move ranges away from a worker that another one cannot reach, although the coordinator can."""
-        for worker in self.workers:
-            if worker.address == address:
-                worker.quarantined_until = time.monotonic() + _QUARANTINE_DURATION
-
-    def end_other_quarantines(self, slow_worker: Worker) -> None:
-        """Its link may have caused them. A peer that is really unreachable is reported again."""
-        for worker in self.workers:
-            if worker is not slow_worker:
-                worker.quarantined_until = 0.0
 
     def get_capture_error(self, shard_id: ShardId) -> str | None:
         """Return why the shard's log is not being read, or None if it is or soon should be."""
@@ -351,28 +197,6 @@ class Membership:
         self.serving_changed.set()
         for connection in self.gateways:
             connection.notify(report)
-
-    def _add_worker(self, connection: Connection, hello: WorkerHello) -> None:
-        for earlier in self.workers:
-            if earlier.address == hello.address and earlier.is_connected:
-                _logger.warning("a worker replaces another at %s; each needs its own address", hello.address)
-                earlier.connection.close()
-        worker = Worker(connection, hello.address, {replica_id for replica_id, _ in hello.replicas})
-        self.workers.append(worker)
-        self._workers_changed_at = time.monotonic()
-        self._balanced_counts.clear()
-        # Prefer the copies that exist, in the roles that they had.
-        for replica_id, has_run in hello.replicas:
-            count = replica_id.range_count
-            holders = self._placements.setdefault(count, [[] for _ in range(count)])[replica_id.range_index]
-            if count == 1:
-                holders = self._single_range_placements.setdefault(replica_id.build, [])
-            if worker not in holders:
-                holders.insert(0 if has_run else len(holders), worker)
-            if has_run:
-                worker.last_run_ids.add(replica_id)
-                if count > 1 and self._usable_workers is None:
-                    self.range_count = count
 
     def set_catalog_revision(self, revision: int) -> None:
         """Call once every maintainer has its definition from that catalog.

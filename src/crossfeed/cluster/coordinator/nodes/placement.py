@@ -7,7 +7,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterable, Sequence
 from itertools import islice
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 WorkerT = TypeVar("WorkerT", bound=Hashable)
 
@@ -16,6 +16,18 @@ _CANDIDATE_COUNT = 64
 _MAX_PARTITIONED_VIEW_COUNT = 8
 _SMALL_VIEW_ROW_COUNT = 1_000_000
 _VIEWS_PER_WORKER = 4
+
+
+class FailureDomain(NamedTuple):
+    """The nodes of one zone, or of one host, may fail together. `zone` is empty without `--zone`."""
+
+    zone: str
+    host: str
+
+
+def count_shared_domains(domain: FailureDomain, others: Sequence[FailureDomain]) -> tuple[int, int]:
+    """Return how many of `others` are in the zone of `domain`, and how many on its host."""
+    return sum(other.zone == domain.zone for other in others), others.count(domain)
 
 
 class _Loads(Generic[WorkerT]):
@@ -38,6 +50,10 @@ class _Loads(Generic[WorkerT]):
                 return found
         return []
 
+    def find_least_loaded(self, is_allowed: Callable[[WorkerT], bool]) -> WorkerT | None:
+        ordered = (worker for _, workers in sorted(self._workers.items()) for worker in workers)
+        return next(filter(is_allowed, ordered), None)
+
 
 def is_resize_useful(range_count: int, worker_count: int) -> bool:
     """Return whether one range per worker relieves the busiest worker enough to reload all ranges."""
@@ -59,12 +75,13 @@ def place_ranges(
     previous: Sequence[Sequence[WorkerT]],
     workers: Sequence[WorkerT],
     standby_count: int,
-    get_host: Callable[[WorkerT], str] = str,
+    get_domain: Callable[[WorkerT], FailureDomain] = lambda worker: FailureDomain("", str(worker)),
 ) -> list[list[WorkerT]]:
     """Return, for each range, its primary and then its standbys, moving as few copies as balance allows.
 
     A standby succeeds a lost primary. Primaries per worker, and copies per worker, then differ by at
-    most one, as far as single moves can achieve that. A new standby prefers a host that has no copy.
+    most one, as far as single moves can achieve that. But a standby is in a zone without a copy if there
+    is one, and otherwise on a host without one, whatever that does to the balance.
     """
     copy_count, primaries, copies = min(1 + standby_count, len(workers)), _Loads(workers), _Loads(workers)
     placement = [[item for item in holders if item in copies.counts][:copy_count] for holders in previous]
@@ -88,14 +105,29 @@ def place_ranges(
             holders[:] = [best, *(worker for worker in holders if worker != best)][:copy_count]
             count_holders(holders, 1)
 
+    domains = {worker: get_domain(worker) for worker in workers}
+    zone_count, host_count = len({item.zone for item in domains.values()}), len(set(domains.values()))
+
+    def build_condition(earlier: Sequence[WorkerT]) -> Callable[[WorkerT], bool]:
+        hosts = {domains[worker] for worker in earlier}
+        if len(zones := {item.zone for item in hosts}) < zone_count:
+            return lambda worker: domains[worker].zone not in zones
+        if len(hosts) < host_count:
+            return lambda worker: domains[worker] not in hosts
+        return lambda worker: worker not in earlier
+
     for holders in placement:
         for index in range(1, copy_count):
-            if not (candidates := copies.list_least_loaded(holders)):
-                break
-            hosts = set(map(get_host, holders[:index]))
-            best = next((worker for worker in candidates if get_host(worker) not in hosts), candidates[0])
-            if index == len(holders) or copies.counts[holders[index]] - copies.counts[best] > 1:
+            is_spread = build_condition(holders[:index])
+            # A later standby moves up if it is spread and this one is not.
+            holders[index:] = sorted(holders[index:], key=is_spread, reverse=True)
+            spare = copies.find_least_loaded(lambda worker: is_spread(worker) and worker not in holders)  # noqa: B023
+            if spare is not None and (
+                index == len(holders)
+                or not is_spread(holders[index])
+                or copies.counts[holders[index]] - copies.counts[spare] > 1
+            ):
                 copies.add_to_counts(holders[index : index + 1], -1)
-                holders[index : index + 1] = [best]
-                copies.add_to_counts([best], 1)
+                holders[index : index + 1] = [spare]
+                copies.add_to_counts([spare], 1)
     return placement

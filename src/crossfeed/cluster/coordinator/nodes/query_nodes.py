@@ -18,9 +18,10 @@ from typing import Any
 from msgspec.structs import replace
 
 from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.coordinator.nodes.shard_placement import ShardPlacement
 from crossfeed.cluster.runtime.node import retry_transient_errors, wait_for_event
 from crossfeed.cluster.transport.connection import Connection
-from crossfeed.cluster.transport.messages import QueryNodeReport, ShardAssignment, ViewReport
+from crossfeed.cluster.transport.messages import HandoverDone, QueryNodeReport, ShardAssignment, ViewReport
 from crossfeed.model.status import LOADING_MESSAGE, SnapshotId
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord, read_record
@@ -51,13 +52,6 @@ def find_missing_shard(shards: Iterable[QueryShard]) -> QueryShard | None:
         return None
     [(shard_count, _)] = counts.most_common(1)
     return min({QueryShard(index, shard_count) for index in range(shard_count)} - present)
-
-
-def _sort_shards(assigned: Iterable[QueryShard], shard_count: int) -> list[tuple[int, QueryShard]]:
-    """Return the node count and the identity of each shard of `shard_count`, fewest nodes first."""
-    node_counts = Counter(assigned)
-    shards = (QueryShard(index, shard_count) for index in range(shard_count))
-    return sorted((node_counts[shard], shard) for shard in shards)
 
 
 class QueryNodeCoordinator:
@@ -108,6 +102,7 @@ class QueryNodeCoordinator:
             await asyncio.gather(
                 *(self._write_record(get_served_key(name), record) for name, record in self._served.items())
             )
+            self._release_stopping_nodes(reports)
             await asyncio.sleep(_PASS_DELAY_PER_NODE * len(reports))
             await wait_for_event(changed, _ASSIGNMENT_INTERVAL)
 
@@ -132,25 +127,55 @@ class QueryNodeCoordinator:
                 connection.notify(report)
 
     def _assign_shards(self, reports: Mapping[Connection, QueryNodeReport]) -> None:
-        """A node keeps its shard, unless that has long had two more nodes than another."""
+        """A node keeps its shard, unless `ShardPlacement` has long had a move for it."""
         shards = {key: self._shards.get(key, report.shard) for key, report in reports.items()}
         self._shards = {key: shard for key, shard in shards.items() if shard}
         # Until its predecessor's nodes have reconnected, a coordinator cannot count a shard's replicas.
         is_starting = time.monotonic() - self._started_at < _RECONNECTION_TIMEOUT
         if is_starting and len(reports) < self._expected_node_count:
             return
-        for connection in reports.keys() - self._shards.keys():
-            ranked = _sort_shards(self._shards.values(), reports[connection].shard_count)
-            self._shards[connection] = ranked[0][1]
         for shard_count in {report.shard_count for report in reports.values()}:
-            while (ranked := _sort_shards(self._shards.values(), shard_count))[-1][0] - ranked[0][0] > 1:
-                if time.monotonic() - self._balanced_at[shard_count] < _REBALANCE_DELAY:
-                    break
-                candidates = [key for key, shard in self._shards.items() if shard == ranked[-1][1]]
-                moved = min(candidates, key=lambda key: len(reports[key].served_sequences))
-                self._shards[moved] = ranked[0][1]
-            else:
-                self._balanced_at[shard_count] = time.monotonic()
+            self._place_nodes(shard_count, reports)
+
+    def _place_nodes(self, shard_count: int, reports: Mapping[Connection, QueryNodeReport]) -> None:
+        domains = {
+            key: self._membership.get_failure_domain(key, report.address)
+            for key, report in reports.items()
+            if report.shard_count == shard_count
+        }
+        indexes = {key: shard.shard_index for key, shard in self._shards.items() if key in domains}
+        placement = ShardPlacement(shard_count, domains, indexes)
+        for connection in [key for key in domains if key not in indexes]:
+            placement.add_node(connection)
+        for index, replicas in enumerate(placement.replicas):
+            self._shards |= dict.fromkeys(replicas, QueryShard(index, shard_count))
+        ready_nodes = {key for key in domains if self._is_ready(key, reports[key])}
+        while moves := placement.find_moves(ready_nodes):
+            if time.monotonic() - self._balanced_at[shard_count] < _REBALANCE_DELAY:
+                return
+            placement.apply_moves(moves)
+            ready_nodes -= moves.keys()
+            self._shards |= {key: QueryShard(index, shard_count) for key, index in moves.items()}
+        self._balanced_at[shard_count] = time.monotonic()
+
+    def _is_ready(self, connection: Connection, report: QueryNodeReport) -> bool:
+        """Return whether the node can answer for its assigned shard of every served view, and will stay."""
+        return (
+            report.shard == self._shards.get(connection)
+            and all(record.build in report.served_sequences for record in self._served.values())
+            and not self._membership.is_stopping(connection)
+        )
+
+    def _release_stopping_nodes(self, reports: Mapping[Connection, QueryNodeReport]) -> None:
+        """A node waits while the other replicas of its shard are loading."""
+        for connection in filter(self._membership.is_stopping, reports):
+            replicas = [
+                key
+                for key, shard in self._shards.items()
+                if shard == self._shards.get(connection) and not self._membership.is_stopping(key)
+            ]
+            if not replicas or any(self._is_ready(key, reports[key]) for key in replicas):
+                connection.notify(HandoverDone())
 
     def _send_assignments(self, names: dict[int, str], next_build: int) -> None:
         targets = {build: _drop_positions(record) for build, record in self._targets.items()}

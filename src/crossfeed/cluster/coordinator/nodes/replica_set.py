@@ -18,7 +18,8 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from crossfeed.cluster.coordinator.nodes.membership import Membership, Worker
+from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
 from crossfeed.cluster.transport.connection import PeerUnreachableError
 from crossfeed.cluster.transport.messages import Done, ReplicaId, SynchronizeReplica
 from crossfeed.model.errors import CrossfeedError

@@ -20,7 +20,8 @@ from contextlib import suppress
 from typing import TypeVar
 
 from crossfeed.cluster.coordinator.nodes.failed_links import FailedLinks
-from crossfeed.cluster.coordinator.nodes.membership import Membership, Worker
+from crossfeed.cluster.coordinator.nodes.membership import Membership
+from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
 from crossfeed.cluster.runtime.health import MIN_SLOW_DELAY, is_much_slower
 from crossfeed.cluster.transport.messages import (
     NodeProbed,

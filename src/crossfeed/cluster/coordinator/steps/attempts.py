@@ -19,9 +19,9 @@ from msgspec.structs import replace
 from crossfeed.cluster.coordinator.access_paths.controller import AccessController, StepAccess
 from crossfeed.cluster.coordinator.builds import transitions
 from crossfeed.cluster.coordinator.commits.view_store import ViewStore
-from crossfeed.cluster.coordinator.nodes.membership import Worker
 from crossfeed.cluster.coordinator.nodes.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
+from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
 from crossfeed.cluster.coordinator.steps.scheduling import Schedule, StepInput
 from crossfeed.cluster.coordinator.steps.step_runner import get_straggler_timeout, run_step
 from crossfeed.cluster.transport.messages import Attempt, RunStep

@@ -5,8 +5,8 @@ import statistics
 import time
 from collections.abc import Callable, Collection, Sequence
 
-from crossfeed.cluster.coordinator.nodes.membership import Worker
 from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
+from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
 from crossfeed.cluster.transport.connection import PeerUnreachableError
 from crossfeed.cluster.transport.messages import (
     GroupStepDone,
