@@ -133,6 +133,18 @@ class ExpressionEvaluator:
         checked = Expression(expression.format_sql(format_argument), (*expression.arguments, *flags))
         return get_validity(self._evaluate_guarded(checked, {**columns, **flags}, row_count))
 
+    def evaluate_query(self, sql: str, rows: pa.Table | None = None) -> pa.Table:
+        """Return the result of `sql`, which can read the table `rows`. Raises `DataError`."""
+        try:
+            self._connection.register("rows", pa.table({"unused": [0]}) if rows is None else rows)
+            return self._connection.execute(sql).to_arrow_table()
+        except duckdb.OutOfMemoryException:
+            raise
+        except duckdb.Error as error:
+            raise DataError(f"{_FAILURE_MESSAGE}: {str(error).splitlines()[0]}") from None
+        finally:
+            self._connection.unregister("rows")
+
     def compute_sort_keys(self, values: pa.Array, sql_type: str) -> pa.Array:
         """Return `values`, or their ranks if they are the text form of `sql_type`."""
         if get_carried_type(sql_type) == sql_type:

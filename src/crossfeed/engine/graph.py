@@ -4,18 +4,31 @@ from collections.abc import Callable
 from functools import partial
 
 from crossfeed.engine.operators.aggregate import AggregateOperator
+from crossfeed.engine.operators.as_of_match import AsOfMatchOperator
 from crossfeed.engine.operators.base import Operator, RangeState
 from crossfeed.engine.operators.binding_check import BindingCheckOperator
+from crossfeed.engine.operators.constant_rows import ConstantRowsOperator
 from crossfeed.engine.operators.exchange import ExchangeOperator
+from crossfeed.engine.operators.group_summary import GroupSummaryOperator
 from crossfeed.engine.operators.join import JoinOperator
 from crossfeed.engine.operators.keyless_mirror import KeylessMirrorOperator
 from crossfeed.engine.operators.mirror import MirrorOperator
 from crossfeed.engine.operators.top_rows import TopRowsOperator
 from crossfeed.engine.operators.union_all import UnionAllOperator
 from crossfeed.engine.operators.unnest import UnnestOperator
+from crossfeed.engine.operators.window import WindowOperator
 from crossfeed.engine.relations.binding import split_view
 from crossfeed.engine.relations.layout import get_flat_errors_name
-from crossfeed.model.operations import Aggregate, TopRows, UnionAll, Unnest
+from crossfeed.model.operations import (
+    Aggregate,
+    AsOfMatch,
+    ConstantRows,
+    GroupSummary,
+    TopRows,
+    UnionAll,
+    Unnest,
+    Window,
+)
 from crossfeed.model.plan import Stage
 
 
@@ -42,6 +55,14 @@ def list_operators(state: RangeState) -> dict[str, Callable[[], Operator]]:
                 operators[stage.name] = partial(UnionAllOperator, stage, state)
             case Unnest():
                 operators[stage.name] = partial(UnnestOperator, stage, state)
+            case Window():
+                operators[stage.name] = partial(WindowOperator, stage, state)
+            case AsOfMatch():
+                operators[stage.name] = partial(AsOfMatchOperator, stage, state)
+            case GroupSummary():
+                operators[stage.name] = partial(GroupSummaryOperator, stage, state)
+            case ConstantRows():
+                operators[stage.name] = partial(ConstantRowsOperator, stage, state)
     fact_stage = split_view(plan).fact_stage
     operators[fact_stage.name] = partial(JoinOperator, fact_stage, state)
     if plan.binding and get_flat_errors_name(plan) in state.relations:

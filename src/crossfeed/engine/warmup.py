@@ -9,6 +9,7 @@ from crossfeed.columnar.cancellation import DeletedKeys
 from crossfeed.columnar.collapse import collapse_changes
 from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
 from crossfeed.columnar.record_store import RecordStore
+from crossfeed.engine.ordering.ordered_index import OrderedIndex
 from crossfeed.model.changes import Changes
 from crossfeed.storage.encoding import compress_table, decompress_table
 
@@ -25,4 +26,7 @@ def compile_kernels() -> None:
     decompress_table(compress_table(rows))
     compile_paging_kernels()
     RecordStore().find_ranges(slots)
+    index, entries = OrderedIndex(2), np.arange(4, dtype=np.uint64).reshape(2, 2)
+    index.toggle_entries(entries)
+    index.read_entries(index.find_ranks(entries))
     DeletedKeys().cancel_rows([(True, rows), (False, rows)])

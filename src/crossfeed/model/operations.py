@@ -1,5 +1,6 @@
 """The stages of a plan other than joins. Earlier stages compute their arguments and place their rows."""
 
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
@@ -84,7 +85,82 @@ class Unnest(BaseOperation, frozen=True):
     """A row for each element of the input's last column, which it replaces by the element and its number."""
 
 
-Operation = Aggregate | TopRows | UnionAll | Unnest
+class Reach(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The rows of its partition on which a row's result can depend, besides its peers.
+
+    Attributes:
+        preceding: An upper bound on their distance in rows, or None if there is none. So is `following`.
+        is_range: Whether the distances are in units of the only sort key, an integer, instead.
+        breaks_ties: Whether the rows are in a total order, in which none has peers.
+        is_continued: Whether the function has a `continuation`.
+    """
+
+    preceding: int | None
+    following: int | None
+    is_range: bool = False
+    breaks_ties: bool = False
+    is_continued: bool = False
+
+
+class FunctionCall(msgspec.Struct, frozen=True):
+    """A DuckDB call. `sql` is a format string, in which `{0}` is the first of the columns `arguments`."""
+
+    sql: str
+    arguments: tuple[str, ...]
+
+    def format_sql(self, arguments: Sequence[str], window: str = "") -> str:
+        return self.sql.format(*arguments, window=window)
+
+
+class WindowFunction(FunctionCall, frozen=True):
+    """In `sql`, `{window}` stands for `PARTITION BY` and `ORDER BY`.
+
+    `continuation` is the SQL of a row's result, given the result `{partial}` over a suffix of the partition,
+    the number `row_offset` of the rows before that suffix, and the result `{previous}` of the last of those.
+    """
+
+    reach: Reach
+    continuation: str = ""
+
+
+class Window(BaseOperation, frozen=True):
+    """Each row of the input, followed by the results of `functions`. Other fields are as in `TopRows`."""
+
+    order: tuple[tuple[str, str], ...]
+    functions: tuple[WindowFunction, ...]
+    has_tie_breaker: bool = False
+
+
+class AsOfMatch(BaseOperation, frozen=True):
+    """Each row of the left input, followed by the latest time up to its own among the right rows of its key.
+
+    `left_columns` and `right_columns` are the keys and then `time_count` columns of equal fixed-width types,
+    which compare in order. If it `is_forward`, the result is the earliest time from its own on. The right
+    input is replicated, or both are partitioned by the keys. An error in a right row with a known key is one
+    in the result of each left row with that key.
+    """
+
+    left_columns: tuple[str, ...]
+    right_columns: tuple[str, ...]
+    time_count: int
+    is_strict: bool
+    is_forward: bool
+
+
+class GroupSummary(BaseOperation, frozen=True):
+    """A row for each value of `partition_by`, followed by the aggregates `calls`. It ignores errors."""
+
+    calls: tuple[FunctionCall, ...]
+
+
+class ConstantRows(BaseOperation, frozen=True):
+    """The `row_count` rows of the DuckDB query `sql`, which reads no table. Each range has a part."""
+
+    sql: str
+    row_count: int
+
+
+Operation = Aggregate | TopRows | UnionAll | Unnest | Window | AsOfMatch | GroupSummary | ConstantRows
 
 
 def has_unique_key(operation: Operation) -> bool:

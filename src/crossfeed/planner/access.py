@@ -33,7 +33,7 @@ def add_reductions(plan: Plan, estimate_table: Callable[[Mirror], AccessEstimate
         """Assume that a stage has the rows of its driving table, and that keys are references."""
         driver = semijoin.relation
         while driver not in mirrors:
-            driver = inputs[driver][0]
+            driver = inputs[driver][0] if inputs[driver] else name  # Constant rows have no estimate.
         key_count = estimates[driver].count_rows("lookup")
         key = {item for item in mirrors[name].table.primary_key if not item.startswith(HIDDEN_COLUMN_PREFIX)}
         is_unique = bool(key) and key <= set(semijoin.columns)

@@ -4,6 +4,8 @@ DuckDB binds each `SELECT` first, over empty tables. It supplies the error messa
 and the result of this module must have the same types, except where `source_types` has rewritten it.
 """
 
+import functools
+import re
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -12,7 +14,13 @@ from typing import Any
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.plan import Mirror
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, Column, TableDescription
-from crossfeed.planner.clauses.derived import build_union, check_correlation
+from crossfeed.planner.clauses.constants import (
+    bind_constant_table,
+    convert_series_to_unnest,
+    is_constant_series,
+    reads_columns,
+)
+from crossfeed.planner.clauses.derived import build_copy, build_union, check_correlation
 from crossfeed.planner.clauses.joins import FromItem, JoinBinder, UnboundJoin
 from crossfeed.planner.clauses.modifiers import rewrite_modifiers
 from crossfeed.planner.clauses.select import EnclosingQuery, SelectBinder
@@ -42,6 +50,8 @@ from crossfeed.planner.syntax import (
 DescribeTable = Callable[[str, Sequence[str]], TableDescription]
 
 MAX_RELATION_COUNT = 256
+
+_UNKNOWN_NAME_PATTERN = re.compile(r'Binder Error: Referenced|".*" is not a column of')
 
 
 @dataclass(frozen=True)
@@ -131,10 +141,12 @@ class Binder:
         tables = self._bind_tables(select["from_table"], common_tables)
         stub, columns = select | {"from_table": tables.stub}, None
         stub |= {"qualify": None} if select["modifiers"] else {}
-        if not enclosing and not any(node.get("class") == "SUBQUERY" for node in iterate_nodes(stub)):
+        has_subquery = any(node.get("class") == "SUBQUERY" for node in iterate_nodes(stub))
+        if not (enclosing or has_subquery) and stub["from_table"]:
             columns = self._describe_stub(stub)
         outer = enclosing.scope if enclosing else None
         rows = JoinBinder(self._sandbox, self.rewriter).bind_joins(tables, outer)
+        stub |= {"from_table": rows.stub}
         state = QueryState(rows.block, Scope(rows.scope.columns, outer), self._sandbox, self.rewriter)
         binder = SelectBinder(state, lambda node, context: self._bind_query(node, common_tables, context))
         query = binder.bind_clauses(select, enclosing)
@@ -249,19 +261,12 @@ class Binder:
 
     def _bind_tables(self, node: Node, common_tables: Mapping[str, _CommonTable]) -> UnboundJoin | FromItem:
         if node["type"] == "JOIN":
-            right = node["right"]
-            if right["type"] == "JOIN" and node["ref_type"] == "CROSS" and _starts_with_unnest(right):
-                # `a, unnest(a.x) JOIN b` parses as `a, (unnest(a.x) JOIN b)`.
-                cross_join = node | {"right": right["left"], "is_implicit": False}
-                return self._bind_tables(right | {"left": cross_join}, common_tables)
-            left = self._bind_tables(node["left"], common_tables)
-            is_unnest = right["type"] == "TABLE_FUNCTION"
-            return UnboundJoin(node, left, None if is_unnest else self._bind_tables(right, common_tables))
-        if node["type"] == "TABLE_FUNCTION":
-            raise build_refusal("UNNEST that does not follow a table in FROM")
+            return self._bind_join(node, common_tables)
         self._relation_count += 1
         if self._relation_count > MAX_RELATION_COUNT:
             raise ConfigError(f"the SQL reads more than {MAX_RELATION_COUNT} tables, views and subqueries")
+        if node["type"] in ("TABLE_FUNCTION", "EXPRESSION_LIST", "EMPTY"):
+            return bind_constant_table(node, self._sandbox)
         if node["type"] == "SUBQUERY":
             query = self._bind_subquery(node["subquery"]["node"], common_tables)
             return self._inline_query(query, node, f"unnamed_subquery{self._relation_count}")
@@ -275,13 +280,57 @@ class Binder:
             self._bind_named_view(find_view_name(path[0], self._queries)), node, path[0]
         )
 
+    def _bind_join(self, node: Node, common_tables: Mapping[str, _CommonTable]) -> UnboundJoin | FromItem:
+        right, bound_right = node["right"], None
+        if not _starts_with_unnest(right) or (right["type"] != "JOIN" and not _is_joined_unnest(node)):
+            try:
+                bound_right = self._bind_tables(right, common_tables)
+            except ConfigError as error:
+                is_lateral = right["type"] == "SUBQUERY" or (
+                    node["ref_type"] == "CROSS" and _is_left_deep(right)
+                )
+                if not (is_lateral and _UNKNOWN_NAME_PATTERN.match(error.message)):
+                    raise
+        if not bound_right and right["type"] == "JOIN":
+            if node["ref_type"] != "CROSS":
+                return UnboundJoin(
+                    node, *(self._bind_tables(node[s], common_tables) for s in ("left", "right"))
+                )
+            # `a, unnest(a.x) JOIN b` parses as `a, (unnest(a.x) JOIN b)`.
+            cross_join = node | {"right": right["left"], "is_implicit": False}
+            return self._bind_tables(right | {"left": cross_join}, common_tables)
+        left = self._bind_tables(node["left"], common_tables)
+        if bound_right:
+            return UnboundJoin(node, left, bound_right)
+        if right["type"] == "SUBQUERY":
+            return UnboundJoin(node, left, functools.partial(self._bind_lateral, right, common_tables))
+        return UnboundJoin(node | {"right": convert_series_to_unnest(right, self._sandbox)}, left, None)
+
+    def _bind_lateral(
+        self, node: Node, common_tables: Mapping[str, _CommonTable], left: FromItem
+    ) -> tuple[FromItem, Query]:
+        enclosing = EnclosingQuery(left.scope, left.block)
+        query = self._bind_query(node["subquery"]["node"], common_tables, enclosing)
+        alias = f"{HIDDEN_COLUMN_PREFIX}lateral"
+        stub = self._sandbox.parse_query(f"SELECT {alias}.* FROM t, (SELECT 1) {alias}")
+        stub["from_table"]["left"], stub["from_table"]["right"]["subquery"]["node"] = left.stub, query.stub
+        query = self._name_outputs(query, self._describe_stub(stub))
+        if not query.block.variables.isdisjoint(left.block.variables):  # It has a domain.
+            values = [*(value for _, value in query.outputs), *(key for _, key in query.correlation)]
+            block, copies = build_copy(query.block, values)
+            keys = zip((key for key, _ in query.correlation), copies[len(query.outputs) :], strict=True)
+            outputs = zip((name for name, _ in query.outputs), copies, strict=False)
+            query = replace(query, block=block, outputs=tuple(outputs), correlation=tuple(keys))
+        item = self._inline_query(query, node, f"unnamed_subquery{self._relation_count}")
+        return replace(item, is_single_row=False), query
+
     def _bind_subquery(self, select: Node, common_tables: Mapping[str, _CommonTable]) -> Query:
         try:
             return self._bind_query(select, common_tables)
         except ConfigError as error:
             if not error.message.startswith("Binder Error: Referenced"):
                 raise
-            hint = "A UNION or a subquery in FROM cannot refer to a table outside it, as in LATERAL."
+            hint = "A UNION, or a subquery at the start of FROM, cannot refer to a table outside it."
             raise ConfigError(error.message, hint) from None
 
     def _bind_source_table(self, node: Node, path: list[str]) -> FromItem:
@@ -354,10 +403,23 @@ def _get_output_term(query: Query, index: int) -> Term:
     return Term(items[index] if items else build_column_reference(name), value.source_type)
 
 
+def _is_left_deep(table: Node) -> bool:
+    """Return whether `table` is a join whose left side can be joined to another table first."""
+    return (
+        table["type"] == "JOIN" and table["join_type"] in ("INNER", "LEFT") and table["ref_type"] != "NATURAL"
+    )
+
+
 def _starts_with_unnest(table: Node) -> bool:
-    if table["type"] == "JOIN" and table["join_type"] in ("INNER", "LEFT") and table["ref_type"] != "NATURAL":
+    if _is_left_deep(table):
         return _starts_with_unnest(table["left"])
-    return bool(table["type"] == "TABLE_FUNCTION")
+    return table["type"] == "TABLE_FUNCTION" and not is_constant_series(table)
+
+
+def _is_joined_unnest(join: Node) -> bool:
+    """A constant list is a table of its own if it is joined by a condition."""
+    is_unconditional = join["ref_type"] == "CROSS" or (join["condition"] or {}).get("class") == "CONSTANT"
+    return is_unconditional or reads_columns(join["right"])
 
 
 def _substitute_nodes(value: Any, replacements: Mapping[int, Node]) -> Any:

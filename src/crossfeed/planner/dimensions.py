@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from crossfeed.model.operations import Aggregate, has_unique_key
+from crossfeed.model.operations import Aggregate, ConstantRows, has_unique_key
 from crossfeed.model.plan import ROW_ID_COLUMN, InputColumn, Plan, Stage
 from crossfeed.planner.pipeline import MAX_LATE_BOUND_ROW_COUNT
 
@@ -50,6 +50,8 @@ def estimate_row_count(plan: Plan, relation: str, row_counts: Mapping[str, int])
     stage = plan.get_stage(relation)
     if isinstance(stage, Aggregate) and stage.is_global:
         return 1
+    if isinstance(stage, ConstantRows):
+        return stage.row_count
     names = [stage.inputs[index] for index in stage.key_inputs] if isinstance(stage, Stage) else stage.inputs
     return max(estimate_row_count(plan, name, row_counts) for name in names)
 

@@ -6,7 +6,7 @@ from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
-from crossfeed.model.operations import Aggregate, Operation, TopRows, UnionAll
+from crossfeed.model.operations import Aggregate, AsOfMatch, Operation, TopRows, UnionAll, Window
 from crossfeed.model.plan import Expression, InputColumn, Join, Mirror, Output, Plan, Stage
 from crossfeed.model.schema import Column, TableDescription
 from crossfeed.model.types import SourceType, get_carried_type
@@ -45,7 +45,7 @@ def _find_ranked_row_key(
     if isinstance(relation, Scan):
         return relation.primary_key if is_ranked else ()
     if isinstance(relation, Applied):
-        is_ranking = isinstance(relation.operation, TopRows)
+        is_ranking = isinstance(relation.operation, TopRows | Window | AsOfMatch)
         return _find_ranked_row_key(relation.inputs[0], is_ranked=True) if is_ranking else ()
     if isinstance(relation, Projection):
         source = build_pipeline(relation.source.root)
@@ -183,7 +183,8 @@ class _Emitter:
             outputs = [item for item in relation.source.outputs if relation.variables[item[0]] not in unused]
             pipeline = build_pipeline(relation.source.root)
             stage = self.build_stage(pipeline, outputs, relation.partition_by, "")
-            stage = replace(stage, placement="group" if relation.partition_by else "local")
+            if not relation.is_replicated:
+                stage = replace(stage, placement="group" if relation.partition_by else "local")
             if _can_limit_matches(pipeline):
                 stage = replace(stage, match_limit=relation.match_limit)
         return self._derived_names.setdefault((relation, unused), self._add_stage(stage))
@@ -191,7 +192,7 @@ class _Emitter:
     def _count_branches(self, relation: str) -> int:
         """Return how many branches of unions the first column of the key of `relation` tells apart."""
         stage = next((item for item in self.stages if item.name == relation), None)
-        if stage is None or isinstance(stage, Aggregate):
+        if stage is None or isinstance(stage, Aggregate) or not stage.inputs:
             return 1
         return (
             sum(stage.branch_counts) if isinstance(stage, UnionAll) else self._count_branches(stage.inputs[0])

@@ -3,7 +3,18 @@
 from collections.abc import Sequence
 
 from crossfeed.model.cell_errors import is_error_column
-from crossfeed.model.operations import Aggregate, Operation, TopRows, UnionAll, Unnest
+from crossfeed.model.operations import (
+    Aggregate,
+    AsOfMatch,
+    ConstantRows,
+    FunctionCall,
+    GroupSummary,
+    Operation,
+    TopRows,
+    UnionAll,
+    Unnest,
+    Window,
+)
 from crossfeed.model.plan import Expression, Mirror, Plan, Stage
 from crossfeed.model.predicates import format_predicate
 from crossfeed.model.types import quote_identifier
@@ -88,7 +99,32 @@ def _format_operation(operation: Operation) -> list[str]:
             lines.append(f"  union all of {', '.join(operation.inputs)}")
         case Unnest():
             lines.append(f"  unnest the last column of {operation.inputs[0]}")
+        case Window():
+            order = ", ".join(f"{_format_name(name)} {direction}" for name, direction in operation.order)
+            lines.append(f"  window over {operation.inputs[0]} by {order or 'row id'}")
+            lines += _format_calls(operation, operation.functions)
+        case GroupSummary():
+            lines.append(f"  aggregate each changed group of {operation.inputs[0]} again")
+            lines += _format_calls(operation, operation.calls)
+        case AsOfMatch():
+            left, right = (
+                f"{name} ({', '.join(map(_format_name, columns))})"
+                for name, columns in zip(
+                    operation.inputs, (operation.left_columns, operation.right_columns), strict=True
+                )
+            )
+            operator = ("<" if operation.is_forward else ">") + ("" if operation.is_strict else "=")
+            lines.append(f"  nearest match of {left} {operator} {right}")
+        case ConstantRows():
+            lines.append(f"  {operation.row_count} constant rows")
     return lines
+
+
+def _format_calls(operation: Operation, calls: Sequence[FunctionCall]) -> list[str]:
+    return [
+        f"  output {_format_name(column.name)} = {call.format_sql([*map(_format_name, call.arguments)], 'w')}"
+        for column, call in zip(operation.columns[-len(calls) :], calls, strict=True)
+    ]
 
 
 def _format_partitioning(column_names: Sequence[str]) -> str:

@@ -34,6 +34,17 @@ def build_keys(left: Scalar, right: Scalar, sandbox: Sandbox) -> tuple[Scalar, S
     return left, right
 
 
+def build_ordered_keys(left: Scalar, right: Scalar, sandbox: Sandbox) -> tuple[Scalar, Scalar] | None:
+    """Return the operands of `left < right` in the type in which they compare, if that has a fixed width."""
+    if not left.variables or not right.variables:
+        return None
+    key_type = sandbox.find_comparison_type(left.type, right.type)
+    if key_type is None or get_carried_type(key_type) in ("VARCHAR", "BLOB"):
+        return None
+    left, right = (_classify_key(_convert_key(key, key_type)) for key in (left, right))
+    return left, right
+
+
 def may_parse_text(scalar: Scalar) -> bool:
     """Return whether `scalar` may fail on ordinary values, and not only by an overflow.
 

@@ -87,6 +87,7 @@ class Projection(Derived):
     source: "LogicalView"
     partition_by: tuple[str, ...]
     match_limit: MatchLimit | None = None
+    is_replicated: bool = False
 
 
 @dataclass(frozen=True, eq=False)
@@ -101,6 +102,15 @@ class Applied(Derived):
         return tuple(self.variables[name] for name in self.operation.partition_by)
 
 
+@dataclass(frozen=True)
+class Inequality:
+    """`lesser < greater`, or `<=` unless it `is_strict`. The sides are rows of equal fixed-width types."""
+
+    lesser: tuple[Scalar, ...]
+    greater: tuple[Scalar, ...]
+    is_strict: bool
+
+
 @dataclass(frozen=True, eq=False)
 class Predicate:
     """One conjunct of an `ON` or `WHERE` clause.
@@ -109,11 +119,13 @@ class Predicate:
         scope: The tables that the clause's `FROM` joins, apart from the right sides of left joins.
         keys: If `condition` is an equality that can be a join key: two expressions whose carried values
             are equal, by the rules of `plan.Join`, exactly where `condition` is true.
+        inequality: The same condition, if it has that form.
     """
 
     condition: Scalar
     scope: frozenset[Scan | Derived]
     keys: tuple[Scalar, Scalar] | None = None
+    inequality: Inequality | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -160,6 +172,22 @@ class Block:
         """Return `scans`, and those of the right sides of left joins."""
         right_sides = (step.right for step in self.steps if isinstance(step, LeftJoin))
         return [*self.scans, *(scan for right in right_sides for scan in right.list_all_scans())]
+
+
+@dataclass(frozen=True)
+class AsOfRequest:
+    """An `AsOfMatch` of some left rows with `right`. `pairs` and `times` each have a left and a right value.
+
+    An error in one of the `checked_values` of a right row counts like one in its time.
+    """
+
+    right: Block
+    pairs: tuple[tuple[Scalar, Scalar], ...]
+    times: tuple[tuple[Scalar, Scalar], ...]
+    results: tuple[Variable, ...]
+    is_strict: bool
+    is_forward: bool
+    checked_values: tuple[Scalar, ...] = ()
 
 
 @dataclass(frozen=True)

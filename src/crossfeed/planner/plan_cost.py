@@ -21,6 +21,6 @@ def _estimate_stage_row_count(plan: Plan, row_counts: Mapping[str, int]) -> int:
     for stage in plan.stages[:-1]:
         indexes = stage.key_inputs if isinstance(stage, Stage) else range(len(stage.inputs))
         is_single_row = isinstance(stage, Aggregate) and stage.is_global
-        sizes[stage.name] = 1 if is_single_row else max(sizes[stage.inputs[index]] for index in indexes)
+        sizes[stage.name] = 1 if is_single_row else max((sizes[stage.inputs[i]] for i in indexes), default=0)
         total += sizes[stage.name] * (REPLICATION_SIZE_RATIO if plan.is_replicated(stage.name) else 1)
     return total

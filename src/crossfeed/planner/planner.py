@@ -19,7 +19,7 @@ from crossfeed.planner.rules.order_joins import order_joins
 from crossfeed.planner.rules.push_down_conditions import push_down_conditions
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, cast_scalar
-from crossfeed.planner.syntax import name_view_in_errors
+from crossfeed.planner.syntax import build_refusal, name_view_in_errors
 
 _TREE_RULES = (push_down_conditions, limit_row_numbers, detach_left_dimensions, order_joins)
 _PLAN_RULES = (merge_dimensions, bind_dimensions_late)
@@ -60,7 +60,10 @@ def _build_plan(view_name: str, binder: Binder) -> Plan:
         view = LogicalView(query.block, tuple((n, _convert_output(value)) for n, value in query.outputs))
         for rewrite_tree in _TREE_RULES:
             view = rewrite_tree(view)
-        return emit_plan(build_pipeline(view.root), view.outputs)
+        plan = emit_plan(build_pipeline(view.root), view.outputs)
+        if not plan.mirrors:
+            raise build_refusal("a view that reads no source table", "Put it in the WITH of its readers.")
+        return plan
 
 
 def _convert_output(value: Scalar) -> Scalar:

@@ -9,7 +9,7 @@ import duckdb
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.types import quote_identifier
-from crossfeed.planner.restrictions import check_query
+from crossfeed.planner.restrictions import check_query, remove_final_order
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.source_types.bare_casts import widen_float_types
 from crossfeed.planner.syntax import (
@@ -71,6 +71,7 @@ def parse_views(view_name: str, view_sql: Mapping[str, str], sandbox: Sandbox) -
             return
         with name_view_in_errors(name):
             query = sandbox.parse_query(view_sql[name])
+            remove_final_order(query)
             check_query(query)
             widen_float_types(query, view_sql[name])
             for path in _find_table_paths(query, frozenset()):

@@ -9,24 +9,44 @@ from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.syntax import Node, build_refusal, iterate_children, iterate_nodes
 
 MAX_EXPANDED_NODE_COUNT = 50_000
+MAX_GROUPING_SET_COUNT = 32
 SUPPORTED_AGGREGATES = {
     name: name for name in ("count", "sum", "avg", "min", "max", "arg_min", "arg_max", "any_value")
 }
 SUPPORTED_AGGREGATES |= {"count_star": "count", "mean": "avg", "bool_and": "min", "bool_or": "max"}
 SUPPORTED_AGGREGATES |= {"min_by": "arg_min", "max_by": "arg_max", "count_if": "sum"}
+SUPPORTED_AGGREGATES |= {"argmin": "arg_min", "argmax": "arg_max", "countif": "sum", "array_agg": "list"}
+SUPPORTED_AGGREGATES |= {"group_concat": "string_agg", "listagg": "string_agg", "arbitrary": "first"}
+SUPPORTED_AGGREGATES |= {"stddev": "stddev_samp", "variance": "var_samp", "quantile": "quantile_disc"}
+SUPPORTED_AGGREGATES |= {
+    name: name
+    for names in (
+        ("list", "string_agg", "first", "last", "quantile_cont", "quantile_disc", "median", "mad", "mode"),
+        ("var_samp", "var_pop", "stddev_samp", "stddev_pop", "covar_samp", "covar_pop", "corr", "sem"),
+        ("skewness", "kurtosis", "kurtosis_pop", "product", "bit_and", "bit_or", "bit_xor", "histogram"),
+        (
+            f"regr_{name}"
+            for name in ("slope", "intercept", "r2", "count", "avgx", "avgy", "sxx", "sxy", "syy")
+        ),
+    )
+    for name in names
+}
 UNNEST_FUNCTIONS = ("unnest", "unlist")
+SERIES_FUNCTIONS = ("generate_series", "range")
 
+_WINDOW_FUNCTIONS = {
+    *("row_number", "rank", "dense_rank", "rank_dense", "percent_rank", "cume_dist", "ntile"),
+    *("lag", "lead", "first_value", "last_value", "nth_value"),
+    *SUPPORTED_AGGREGATES,
+}
 _QUERY_HINT = "Apply it in the queries that read the view."
 _CONSTRUCTS_BY_TYPE = {
     "ORDER_MODIFIER": "ORDER BY, other than for the LIMIT or the DISTINCT ON of a plain SELECT,",
     "LIMIT_MODIFIER": "LIMIT or OFFSET without ORDER BY",
     "RECURSIVE_CTE_NODE": "a recursive common table expression (WITH RECURSIVE)",
-    "TABLE_FUNCTION": "a table function (such as range or read_csv)",
-    "EXPRESSION_LIST": "VALUES",
+    "TABLE_FUNCTION": "a table function (such as read_csv)",
     "PIVOT": "PIVOT or UNPIVOT",
     "SHOW_REF": "SHOW, DESCRIBE or SUMMARIZE",
-    "EMPTY": "SELECT without FROM",
-    "GROUPING_FUNCTION": "GROUPING",
 }
 _CONSTRUCTS_BY_CLASS = {
     "PARAMETER": "a query parameter",
@@ -37,6 +57,7 @@ _CONSTRUCTS_BY_CLAUSE = {
     "at_clause": "time travel (AT)",
 }
 _TABLE_TYPES = {"BASE_TABLE", "JOIN", "SUBQUERY", "SELECT_NODE", "ORDER_MODIFIER", "DISTINCT_MODIFIER"}
+_TABLE_TYPES |= {"EXPRESSION_LIST", "EMPTY"}
 
 # DuckDB's catalog marks these as stable within a query, the same as `year` and `+`, or as constant.
 _CONTEXT_PREFIXES = ("current_", "get_current_", "__internal_", "json_serialize_")
@@ -64,11 +85,12 @@ def check_query(query: Node) -> None:
         name = node.get("function_name", "").lower()
         if node.get("class") == "FUNCTION" and name not in (*SUPPORTED_AGGREGATES, *UNNEST_FUNCTIONS):
             _check_function(node)
-        elif node.get("class") == "WINDOW" and (name != "row_number" or node["arg_orders"]):
+        elif node.get("class") == "WINDOW" and name not in _WINDOW_FUNCTIONS:
             raise build_refusal(f"the window function {name}() (OVER)", _QUERY_HINT)
         elif node.get("class") in _CONSTRUCTS_BY_CLASS:
             raise build_refusal(_CONSTRUCTS_BY_CLASS[node["class"]], _QUERY_HINT)
     ranking_modifiers = [item for node in nodes if _selects_first_rows(node) for item in node["modifiers"]]
+    ranking_modifiers += [n["order_bys"] for n in nodes if n.get("class") == "FUNCTION" and "order_bys" in n]
     for node in nodes:
         if any(node is modifier for modifier in ranking_modifiers):
             continue
@@ -76,6 +98,13 @@ def check_query(query: Node) -> None:
             raise build_refusal(construct, "Rewrite the view without it. Queries on the view may use it.")
         if node["type"] == "SELECT_NODE":
             _check_expanded_size(node)
+
+
+def remove_final_order(query: Node) -> None:
+    """A view has no order, so an `ORDER BY` at its end has no effect unless it selects rows."""
+    modifiers = query["modifiers"]
+    if not any(item["type"] == "LIMIT_MODIFIER" or item.get("distinct_on_targets") for item in modifiers):
+        query["modifiers"] = [item for item in modifiers if item["type"] != "ORDER_MODIFIER"]
 
 
 def check_unresolved_name(name: str) -> None:
@@ -121,19 +150,16 @@ def _selects_first_rows(node: Node) -> bool:
 def _find_unsupported_construct(node: Node) -> str | None:
     node_type = node["type"]
     if node_type == "SET_OPERATION_NODE":
-        return (
-            None
-            if node["setop_type"] == "UNION"
-            else f"a set operation ({node['setop_type'].replace('_', ' ')})"
-        )
-    if node_type == "TABLE_FUNCTION" and node["function"]["function_name"].lower() in UNNEST_FUNCTIONS:
-        return None
+        return "a set operation (UNION BY NAME)" if node["setop_type"] == "UNION_BY_NAME" else None
+    if node_type == "TABLE_FUNCTION":
+        name = node["function"]["function_name"].lower()
+        return None if name in (*UNNEST_FUNCTIONS, *SERIES_FUNCTIONS) else _CONSTRUCTS_BY_TYPE[node_type]
     if node.get("subquery_type") == "ANY" and node["comparison_type"] != "COMPARE_EQUAL":
         return "ANY or ALL with an operator other than that of IN or NOT IN"
     if node_type in _CONSTRUCTS_BY_TYPE and node.get("orders") != []:
         return _CONSTRUCTS_BY_TYPE[node_type]
-    if len(node.get("group_sets", ())) > 1 or node.get("group_sets") == [[]]:
-        return "GROUPING SETS, ROLLUP or CUBE"
+    if len(node.get("group_sets", ())) > MAX_GROUPING_SET_COUNT:
+        return f"GROUPING SETS, ROLLUP or CUBE with more than {MAX_GROUPING_SET_COUNT} sets"
     if node_type == "JOIN":
         return _find_unsupported_join(node)
     if node_type == "STAR" and (node["columns"] or node["expr"]):
@@ -144,10 +170,12 @@ def _find_unsupported_construct(node: Node) -> str | None:
 
 
 def _find_unsupported_join(join: Node) -> str | None:
-    if join["ref_type"] not in ("REGULAR", "NATURAL", "CROSS"):
+    if join["ref_type"] not in ("REGULAR", "NATURAL", "CROSS", "ASOF"):
         return f"{join['ref_type']} JOIN"
     if join["join_type"] not in ("INNER", "LEFT", "RIGHT", "FULL"):
         return f"{join['join_type']} JOIN"
+    if join["ref_type"] == "ASOF" and join["join_type"] in ("RIGHT", "FULL"):
+        return f"ASOF {join['join_type']} JOIN"
     return None
 
 

@@ -1,5 +1,6 @@
 """DuckDB's own syntax tree, in the JSON form of `json_serialize_sql`."""
 
+import itertools
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -37,7 +38,8 @@ def name_view_in_errors(view_name: str) -> Iterator[None]:
 def iterate_children(node: Node) -> Iterator[Node]:
     """Yield the nearest expressions, table references and queries below `node`, in written order."""
     for value in node.values():
-        for item in value if isinstance(value, list) else [value]:
+        items = value if isinstance(value, list) else [value]
+        for item in itertools.chain(*items) if items and isinstance(items[0], list) else items:
             if isinstance(item, dict):
                 yield from [item] if "type" in item else iterate_children(item)
 

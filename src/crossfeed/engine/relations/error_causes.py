@@ -69,7 +69,7 @@ def read_cell_causes(relation: Relation, layout: RelationLayout, name: str, slot
     """Return the cause of each error in the column `name`, and NULL for the other `slots`."""
     slots = np.where(find_error_cells(relation, layout, name, slots), slots, -1)
     if not layout.table:
-        return _read_causes(relation, slots)
+        return read_causes(relation, slots)
     distinct_slots, indexes = np.unique(slots, return_inverse=True)
     codes = relation.read_column(layout.companion_names[name], distinct_slots).dictionary_encode()
     sql_type = next(column.type for column in layout.table.columns if column.name == name)
@@ -83,7 +83,7 @@ def read_existence_causes(relation: Relation, layout: RelationLayout, slots: Ind
     if layout.table or len(relation.error_slots) == 0:
         return pa.nulls(len(slots), CAUSE_TYPE)
     is_unknown = _has_error_bit(relation, EXISTENCE_BIT, slots)
-    return _read_causes(relation, np.where(is_unknown, slots, -1))
+    return read_causes(relation, np.where(is_unknown, slots, -1))
 
 
 def format_causes(
@@ -151,18 +151,18 @@ def split_group_errors(
     rows = rows.append_column(
         ERROR_MASK_COLUMN, [_has_error_bit(relation, EXISTENCE_BIT, others) * EXISTENCE_BIT]
     )
-    rows = rows.append_column(ERROR_CAUSE_COLUMN, _read_causes(relation, others))
+    rows = rows.append_column(ERROR_CAUSE_COLUMN, read_causes(relation, others))
     return _sample_causes(relation, slots[has_key_error]), rows
 
 
 def _sample_causes(relation: Relation, slots: Indexes) -> ErrorSample:
     if len(slots) == 0:
         return ErrorSample()
-    causes = _read_causes(relation, slots[:MAX_EXAMPLE_COUNT])
+    causes = read_causes(relation, slots[:MAX_EXAMPLE_COUNT])
     return ErrorSample(len(slots), _parse_causes(causes))
 
 
-def _read_causes(relation: Relation, slots: Indexes) -> pa.Array:
+def read_causes(relation: Relation, slots: Indexes) -> pa.Array:
     causes = relation.read_column(ERROR_CAUSE_COLUMN, slots)
     return pc.replace_substring_regex(causes, _CAUSE_PATTERN + ".*", r"\1")
 

@@ -9,7 +9,7 @@ import pyarrow as pa
 from crossfeed.engine.relations.binding import split_view
 from crossfeed.model.cell_errors import get_error_column_name
 from crossfeed.model.deltas import get_data_name
-from crossfeed.model.operations import Aggregate, Operation, TopRows, Unnest
+from crossfeed.model.operations import Aggregate, AsOfMatch, GroupSummary, Operation, TopRows, Unnest, Window
 from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import ROW_ID_COLUMN, Mirror, Plan, Stage
 from crossfeed.model.schema import Column, TableSchema
@@ -43,7 +43,7 @@ class RelationLayout:
         companion_names: For each column of a mirror that can have errors, its companion's stored name.
         origin: For a stage that copies rows of one mirror with their primary key: that table, and the stored
             name of each column of the key.
-        tie_breaker_name: For the input of a `TopRows` that has a tie breaker, that column.
+        tie_breaker_name: For the input of a `TopRows` or a `Window` that has a tie breaker, that column.
     """
 
     schema: pa.Schema
@@ -99,7 +99,7 @@ def build_layouts(plan: Plan) -> dict[str, RelationLayout]:
         )
         if lineage := _build_lineage_layout(stage, layouts):
             layouts[get_lineage_name(stage.name)] = lineage
-    for ranking in plan.tied_rankings:
+    for ranking in (s for s in plan.stages if isinstance(s, TopRows | Window) and s.has_tie_breaker):
         [name] = ranking.inputs
         layouts[name] = replace(layouts[name], tie_breaker_name=ranking.order[-1][0])
     if plan.binding and _can_have_errors(checked := get_checked_stage(plan), layouts):
@@ -219,10 +219,11 @@ def _build_operation_layout(operation: Operation, inputs: Sequence[RelationLayou
     if isinstance(operation, Aggregate):
         has_errors = operation.defers_errors and bool(inputs[0].error_names)
         return _build_stage_layout(operation.columns, 1, is_grouped=True, has_errors=has_errors)
-    key_count = max(layout.key_count for layout in inputs) + isinstance(operation, Unnest)
-    has_errors = any(layout.error_names for layout in inputs)
+    keyed_inputs = inputs[:1] if isinstance(operation, AsOfMatch) else inputs
+    key_count = max((layout.key_count for layout in keyed_inputs), default=1) + isinstance(operation, Unnest)
+    has_errors = any(layout.error_names for layout in inputs) and not isinstance(operation, GroupSummary)
     layout = _build_stage_layout(operation.columns, key_count, bool(operation.partition_by), has_errors)
-    if isinstance(operation, TopRows):
+    if isinstance(operation, TopRows | Window | AsOfMatch):
         return replace(layout, origin=_inherit_origin(inputs[0], layout.stored_names))
     return layout
 

@@ -7,12 +7,35 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Literal
 
-from crossfeed.model.operations import Accumulator, Aggregate, TopRows, UnionAll, Unnest
+from crossfeed.model.operations import (
+    Accumulator,
+    Aggregate,
+    AsOfMatch,
+    ConstantRows,
+    FunctionCall,
+    GroupSummary,
+    Reach,
+    TopRows,
+    UnionAll,
+    Unnest,
+    Window,
+    WindowFunction,
+)
 from crossfeed.model.plan import MatchLimit
 from crossfeed.model.row_errors import OWN_ERROR_BIT_COUNT
 from crossfeed.model.types import get_carried_type
 from crossfeed.planner.emit import make_unique_name
-from crossfeed.planner.logical import Applied, Block, Derived, LeftJoin, LogicalView, Predicate, Projection
+from crossfeed.planner.logical import (
+    Applied,
+    AsOfRequest,
+    Block,
+    Derived,
+    LeftJoin,
+    LogicalView,
+    Predicate,
+    Projection,
+)
+from crossfeed.planner.pipeline import DIMENSION_ROW_COUNT, REPLICATION_SIZE_RATIO
 from crossfeed.planner.scalar import Scalar, Variable, cast_scalar, compose_scalar
 from crossfeed.planner.syntax import build_refusal
 
@@ -32,6 +55,28 @@ class Call:
     order: tuple[tuple[Scalar, str], ...] = ()
 
 
+@dataclass(frozen=True)
+class DerivedCall:
+    """A `WindowFunction` or a `FunctionCall` over expressions. Its texts are format strings."""
+
+    pieces: tuple[str | Scalar, ...]
+    reach: Reach | None = None
+    continuation: str = ""
+
+    @property
+    def arguments(self) -> tuple[Scalar, ...]:
+        """A constant stays in the SQL, because some functions require one."""
+        return tuple(dict.fromkeys(p for p in self.pieces if isinstance(p, Scalar) and p.variables))
+
+    def format_sql(self) -> str:
+        def format_operand(operand: Scalar) -> str:
+            if operand.variables:
+                return f"{{{self.arguments.index(operand)}}}"
+            return operand.format_sql(str).replace("{", "{{").replace("}", "}}")
+
+        return "".join(piece if isinstance(piece, str) else format_operand(piece) for piece in self.pieces)
+
+
 def create_variable(value: Scalar, default_name: str) -> Variable:
     return replace(value.variable) if value.variable else Variable(default_name, value.type, value.is_varchar)
 
@@ -42,22 +87,26 @@ def build_aggregate(
     calls: Mapping[Call, Variable],
     is_global: bool = False,
     is_correlated: bool = False,
+    summaries: Mapping[DerivedCall, Variable] | None = None,
 ) -> Applied:
     """Return the groups of `block`. Without `keys` there is one, which may be empty if it `is_global`.
 
+    `summaries` are the aggregates that need all rows of a changed group.
     If it `is_correlated`, it has groups that the SQL never computes, whose errors must not block the view.
     """
     keys = keys or {Variable("all", "BOOLEAN"): TRUE}
+    summaries = summaries or {}
     is_projected = all(call.function == "value" for call in calls)  # Most changes alter only the row count.
     calls = {Call("count"): Variable("count", "BIGINT"), **calls}
     values = dict(keys)
-    defers_errors = is_correlated and len(keys) + len(calls) <= OWN_ERROR_BIT_COUNT
+    defers_errors = is_correlated and len(keys) + len(calls) + len(summaries) <= OWN_ERROR_BIT_COUNT
     scalars = [item for call in calls for item in (*call.arguments, *dict(call.order))]
+    scalars += [item for summary in summaries for item in summary.arguments]
     arguments = {scalar: _store_value(values, scalar) for scalar in scalars}
     values |= _pass_variables(block.scans[0].indicator for call in calls if call.function == "value")
     rows = _build_projection(block, values)
     key_names = tuple(map(rows.get_name, keys))
-    if is_projected and len(calls) <= 2:  # Only the group's existence and its first row in one order matter.
+    if is_projected and len(calls) <= 2 and not summaries:  # Only a group's first row in one order matters.
         sort_names = tuple(
             (rows.get_name(arguments[key]), item) for call in calls for key, item in call.order
         )
@@ -92,6 +141,10 @@ def build_aggregate(
             inputs[input_key := call.arguments] = group_rows([rows], [Variable("count", "BIGINT")], operation)
         argument_names = tuple(map(inputs[input_key].get_name, variables))
         accumulators.append(Accumulator(call.function, list(inputs).index(input_key), argument_names))
+    if summaries:
+        inputs[GroupSummary] = summary = _build_summary(rows, list(keys), summaries, arguments)
+        names = map(summary.get_name, summaries.values())
+        accumulators += [Accumulator("value", len(inputs) - 1, (name,)) for name in names]
     operation = Aggregate(
         partition_by=key_names,
         accumulators=tuple(accumulators),
@@ -99,7 +152,7 @@ def build_aggregate(
         defers_errors=defers_errors,
     )
     return replace(
-        group_rows(list(inputs.values()), calls.values(), operation),
+        group_rows(list(inputs.values()), [*calls.values(), *summaries.values()], operation),
         is_projected=is_projected or defers_errors,
     )
 
@@ -131,6 +184,90 @@ def build_top_rows(
     number = Variable("row_number", "BIGINT")
     variables = _name_variables([number], rows.variables)
     return Applied(variables, number, rows.estimated_row_count, operation, (rows,), optional=optional)
+
+
+def build_window(
+    block: Block,
+    keys: Sequence[Scalar],
+    order: Sequence[tuple[Scalar, str]],
+    calls: Mapping[DerivedCall, Variable],
+    has_tie_breaker: bool = False,
+    reports_errors: bool = True,
+) -> Applied:
+    """Return the rows of `block`, with the results of `calls` over their partitions."""
+    values: dict[Variable, Scalar] = {}
+    partition_by = list(dict.fromkeys(_store_value(values, key) for key in keys or [TRUE]))
+    sort_keys = [(_store_value(values, key), direction) for key, direction in order]
+    arguments = {scalar: _store_value(values, scalar) for call in calls for scalar in call.arguments}
+    rows = _extend_rows(block, values, partition_by)
+    functions = (
+        WindowFunction(
+            call.format_sql(),
+            tuple(rows.get_name(arguments[scalar]) for scalar in call.arguments),
+            call.reach or Reach(None, None),
+            call.continuation,
+        )
+        for call in calls
+    )
+    operation = Window(
+        partition_by=rows.partition_by,
+        order=tuple((rows.get_name(variable), direction) for variable, direction in sort_keys),
+        functions=tuple(functions),
+        has_tie_breaker=has_tie_breaker,
+        reports_errors=reports_errors,
+    )
+    variables = _name_variables(calls.values(), rows.variables)
+    return Applied(
+        variables, rows.indicator, rows.estimated_row_count, operation, (rows,), optional=rows.optional
+    )
+
+
+def build_as_of_match(left: Block, match: AsOfRequest) -> Applied:
+    """Return the rows of `left`, with the variables `match.results`."""
+    pairs, time_count = [*(match.pairs or [(TRUE, TRUE)]), *match.times], len(match.times)
+    left_values: dict[Variable, Scalar] = {}
+    right_values: dict[Variable, Scalar] = {}
+    left_columns = [_store_value(left_values, value) for value, _ in pairs]
+    right_columns = [_store_value(right_values, value) for _, value in pairs]
+    for value in match.checked_values:
+        _store_value(right_values, value)
+    left_count, right_count = map(_estimate_row_count, (left, match.right))
+    is_replicated = right_count <= DIMENSION_ROW_COUNT and right_count * REPLICATION_SIZE_RATIO <= left_count
+    key_count = 0 if is_replicated else len(pairs) - time_count
+    left_rows = _extend_rows(left, left_values, left_columns[:key_count])
+    right_rows = _build_projection(match.right, right_values, right_columns[:key_count])
+    operation = AsOfMatch(
+        partition_by=left_rows.partition_by,
+        left_columns=tuple(map(left_rows.get_name, left_columns)),
+        right_columns=tuple(map(right_rows.get_name, right_columns)),
+        time_count=time_count,
+        is_strict=match.is_strict,
+        is_forward=match.is_forward,
+    )
+    inputs = (left_rows, replace(right_rows, is_replicated=is_replicated))
+    variables = _name_variables(match.results, left_rows.variables)
+    optional = left_rows.optional.difference(right_values)
+    return Applied(variables, left_rows.indicator, left_count, operation, inputs, optional=optional)
+
+
+def build_constant_rows(sql: str, row_count: int, variables: Sequence[Variable]) -> Applied:
+    """`sql` returns the carried types of `variables`, of which the last is never NULL."""
+    operation = ConstantRows(sql=sql, row_count=row_count)
+    return Applied(_name_variables(variables), variables[-1], row_count, operation, ())
+
+
+def build_copy(block: Block, values: Sequence[Scalar]) -> tuple[Block, list[Scalar]]:
+    """Return the rows of `block` with only new variables, and `values` as those."""
+    variables, indicator = (
+        [create_variable(value, "value") for value in values],
+        Variable("exists", "BOOLEAN"),
+    )
+    rows = _build_projection(block, dict(zip(variables, values, strict=True)) | {indicator: TRUE})
+    copies = [
+        replace(Scalar.from_variable(variable), source_type=value.source_type)
+        for variable, value in zip(variables, values, strict=True)
+    ]
+    return Block((replace(rows, indicator=indicator),)), copies
 
 
 def build_union(branches: Sequence[tuple[Block, Sequence[Scalar]]], variables: Sequence[Variable]) -> Applied:
@@ -168,10 +305,14 @@ def build_left_join(left: Block, right: Block, pairs: Sequence[tuple[Scalar, Sca
     """Return the join on `pairs` of a left and a right key. Without any, `right` is one group."""
     left_variables = () if pairs else (left.scans[0].indicator,)
     pairs = pairs or [(TRUE, Scalar.from_variable(right.scans[0].primary_key[0]))]
+    return left.add_steps(LeftJoin(right, build_equalities(pairs, right), left_variables))
+
+
+def build_equalities(pairs: Sequence[tuple[Scalar, Scalar]], right: Block) -> tuple[Predicate, ...]:
+    """Return the predicates of a join to `right` on `pairs` of a left and a right key."""
     conditions = (compose_scalar("BOOLEAN", "(", value, " = ", key, ")") for value, key in pairs)
     scope = frozenset(right.scans)
-    predicates = tuple(Predicate(item, scope, pair) for item, pair in zip(conditions, pairs, strict=True))
-    return left.add_steps(LeftJoin(right, predicates, left_variables))
+    return tuple(Predicate(item, scope, pair) for item, pair in zip(conditions, pairs, strict=True))
 
 
 def check_correlation(block: Block, values: Iterable[Scalar]) -> None:
@@ -200,6 +341,43 @@ def _build_first_rows(
     return build_top_rows(Block((candidates,)), key_values, order, passed, 1, reports_errors=reports_errors)
 
 
+def _build_summary(
+    rows: Projection,
+    keys: Sequence[Variable],
+    calls: Mapping[DerivedCall, Variable],
+    arguments: Mapping[Scalar, Variable],
+) -> Applied:
+    stored = [*keys, *(arguments[scalar] for call in calls for scalar in call.arguments)]
+    source = dict(rows.source.outputs)
+    assert isinstance(rows.source.root, Block)
+    grouped = _build_projection(rows.source.root, {v: source[rows.get_name(v)] for v in stored}, keys)
+    operation = GroupSummary(
+        partition_by=grouped.partition_by,
+        calls=tuple(
+            FunctionCall(
+                call.format_sql(), tuple(grouped.get_name(arguments[item]) for item in call.arguments)
+            )
+            for call in calls
+        ),
+    )
+    variables = _name_variables(
+        calls.values(), {name: grouped.variables[name] for name in grouped.partition_by}
+    )
+    return Applied(variables, keys[0], rows.estimated_row_count, operation, (grouped,))
+
+
+def _extend_rows(
+    block: Block, values: Mapping[Variable, Scalar], partition_by: Sequence[Variable]
+) -> Projection:
+    """Return the rows of `block` with `values`, and with those of its own variables that the reader uses."""
+    passed = _pass_variables(block.list_variables())
+    return _build_projection(block, {**values, **passed}, partition_by, passed.keys() - values.keys())
+
+
+def _estimate_row_count(block: Block) -> int:
+    return max(scan.estimated_row_count for scan in block.list_all_scans())
+
+
 def _limit_matches(rows: Projection, keys: Iterable[Scalar], limit: MatchLimit) -> Projection:
     """Give `rows` the `limit` if they join one table to a domain that determines their group `keys`."""
     block, variables = rows.source.root, {variable for key in keys for variable in key.variables}
@@ -224,7 +402,7 @@ def _build_projection(
     return Projection(
         variables,
         block.scans[0].indicator,
-        max(scan.estimated_row_count for scan in block.list_all_scans()),
+        _estimate_row_count(block),
         LogicalView(block, tuple((names[variable], value) for variable, value in values.items())),
         tuple(names[variable] for variable in partition_by),
         optional=frozenset(optional),

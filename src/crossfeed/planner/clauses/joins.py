@@ -8,14 +8,21 @@ A right join is a left join with its sides swapped. A full join is a left join, 
 unmatched rows.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 
 from crossfeed.model.errors import ConfigError
-from crossfeed.planner.clauses.derived import build_left_join, build_union, check_correlation
+from crossfeed.planner.clauses.as_of import bind_as_of_join
+from crossfeed.planner.clauses.derived import (
+    build_as_of_match,
+    build_equalities,
+    build_left_join,
+    build_union,
+    check_correlation,
+)
 from crossfeed.planner.clauses.grouping import is_scalar
 from crossfeed.planner.clauses.select import bind_unnest
-from crossfeed.planner.clauses.state import Bound, QueryState
+from crossfeed.planner.clauses.state import Bound, Query, QueryState
 from crossfeed.planner.logical import Block, LeftJoin, Predicate
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, compose_scalar, guard_scalar
@@ -41,20 +48,23 @@ class FromItem:
     is_single_row: bool = False
 
 
+BindLateral = Callable[[FromItem], tuple[FromItem, Query]]
+"""Binds a subquery in `FROM` that refers to the tables before it."""
+
+
 @dataclass(frozen=True)
 class UnboundJoin:
     """`right` is None if it is an `unnest`, whose argument refers to `left`."""
 
     node: Node
     left: "UnboundJoin | FromItem"
-    right: "UnboundJoin | FromItem | None"
+    right: "UnboundJoin | FromItem | BindLateral | None"
 
     @property
-    def stub(self) -> Node:
-        return self.node | {
-            "left": self.left.stub,
-            "right": self.right.stub if self.right else self.node["right"],
-        }
+    def stub(self) -> Node | None:
+        """It is None if the columns of a lateral subquery are not known yet."""
+        right = None if callable(self.right) else self.right.stub if self.right else self.node["right"]
+        return self.node | {"left": left, "right": right} if right and (left := self.left.stub) else None
 
 
 class JoinBinder:
@@ -68,18 +78,41 @@ class JoinBinder:
         node, left = join.node, self.bind_joins(join.left, outer)
         if join.right is None:
             return self._bind_unnest(join, left, outer)
-        right = self.bind_joins(join.right, Scope(left.scope.columns, outer) if node["is_implicit"] else None)
+        if callable(join.right):
+            right, lateral = join.right(left)
+            if lateral.as_of:
+                left = replace(left, block=Block((build_as_of_match(left.block, lateral.as_of),)))
+        else:
+            scope = Scope(left.scope.columns, outer) if node["is_implicit"] else None
+            right, lateral = self.bind_joins(join.right, scope), None
         product = Block(left.block.scans + right.block.scans, left.block.steps + right.block.steps)
-        scope = Scope(left.scope.columns + right.scope.columns, outer)
-        state = QueryState(product, scope, self._sandbox, self._rewriter)
+        state = QueryState(
+            product, Scope(left.scope.columns + right.scope.columns, outer), self._sandbox, self._rewriter
+        )
         if node["condition"] and not is_scalar(node["condition"]):
             raise build_refusal("a subquery in ON", "Move it to WHERE, or into a subquery in FROM.")
         using_names = _get_using_names(node, left.scope, right.scope)
         using = [(_bind_column(left.scope, name), _bind_column(right.scope, name)) for name in using_names]
         bound = [*map(state.bind_predicate, split_conjuncts(node["condition"]))]
-        bound += [state.bind_equality(*pair) for pair in using]
-        predicates, kind = tuple(predicate for predicate, _ in bound), node["join_type"]
+        is_as_of, kind = node["ref_type"] == "ASOF", node["join_type"]
+        bound += [state.bind_equality(*pair) for pair in (using[:-1] if is_as_of else using)]
+        if is_as_of:
+            if using:
+                bound.append(
+                    state.bind_predicate(
+                        state.build_syntax("$1 >= $2", *map(state.create_reference, using[-1]))
+                    )
+                )
+            right_state = QueryState(right.block, right.scope, self._sandbox, self._rewriter)
+            left_block, bound = bind_as_of_join(left.block, right_state, bound)
+            left, right = replace(left, block=left_block), replace(right, block=right_state.block)
+        predicates = tuple(predicate for predicate, _ in bound)
+        is_padding_right = False
+        if lateral:
+            is_padding_right = _check_lateral_join(node, lateral, predicates)
+            predicates = (*build_equalities(lateral.correlation, right.block), *predicates)
 
+        stub = node | {"left": left.stub, "right": right.stub}
         syntax = node | {"left": left.syntax, "right": right.syntax}
         merges_values = using and kind in ("RIGHT", "FULL")
         if merges_values and any(item.value.source_type for pair in using for item in pair):
@@ -88,7 +121,11 @@ class JoinBinder:
             )
         if bound and not merges_values:
             condition = join_conjuncts([conjunct for _, conjunct in bound])
-            syntax |= {"condition": condition, "ref_type": "REGULAR", "using_columns": []}
+            syntax |= {
+                "condition": condition,
+                "ref_type": "ASOF" if is_as_of else "REGULAR",
+                "using_columns": [],
+            }
 
         left_scope = (
             _guard_values(left, predicates if kind == "RIGHT" else ())
@@ -97,13 +134,18 @@ class JoinBinder:
         )
         right_scope = (
             _guard_values(right, predicates if kind == "LEFT" else ())
-            if kind in ("LEFT", "FULL")
+            if kind in ("LEFT", "FULL") and not is_padding_right
             else right.scope
         )
         if merges_values:
             left_scope = _merge_values(state, left_scope, right_scope, using_names, kind)
         columns = left_scope.columns + right_scope.merge_columns(using_names).columns
-        return FromItem(_join_blocks(kind, left, right, predicates), Scope(columns), join.stub, syntax)
+        if lateral and is_padding_right:
+            block = build_left_join(left.block, right.block, lateral.correlation)
+            block = block.add_steps(*predicates[len(lateral.correlation) :])
+        else:
+            block = _join_blocks(kind, left, right, predicates)
+        return FromItem(block, Scope(columns), stub, syntax)
 
     def _bind_unnest(self, join: UnboundJoin, left: FromItem, outer: Scope | None) -> FromItem:
         node, table = join.node, join.node["right"]
@@ -120,7 +162,19 @@ class JoinBinder:
         qualifier = ((table["alias"] or "unnest").lower(),)
         columns = (ScopeColumn(qualifier, name, value) for name, value in zip(names, values, strict=True))
         syntax = node | {"left": left.syntax, "right": table | {"function": element.syntax}}
-        return FromItem(state.block, Scope((*left.scope.columns, *columns)), join.stub, syntax)
+        return FromItem(
+            state.block, Scope((*left.scope.columns, *columns)), node | {"left": left.stub}, syntax
+        )
+
+
+def _check_lateral_join(join: Node, query: Query, predicates: Sequence[Predicate]) -> bool:
+    """Return whether the subquery `query` has a row for each left row, also for one without a match."""
+    if join["join_type"] not in ("INNER", "LEFT") or join["ref_type"] == "ASOF":
+        raise build_refusal("a LATERAL subquery in a RIGHT, FULL or ASOF join")
+    is_always_true = all(item.condition.format_sql(str).strip("()") == "true" for item in predicates)
+    if query.is_single_row and join["join_type"] == "LEFT" and not is_always_true:
+        raise build_refusal("LEFT JOIN LATERAL to an aggregate with a condition other than ON true")
+    return query.is_single_row
 
 
 def _join_blocks(
@@ -153,7 +207,8 @@ def _join_blocks(
 
 def _guard_values(item: FromItem, predicates: Sequence[Predicate]) -> Scope:
     is_matched = compose_scalar("BOOLEAN", _choose_match_indicator(item.block, predicates), " IS NOT NULL")
-    return item.scope.map_values(lambda value: value if value.variable else guard_scalar(is_matched, value))
+    variables = item.block.variables
+    return item.scope.map_values(lambda v: v if v.variable in variables else guard_scalar(is_matched, v))
 
 
 def _choose_match_indicator(block: Block, predicates: Sequence[Predicate]) -> Scalar:

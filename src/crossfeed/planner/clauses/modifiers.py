@@ -1,5 +1,6 @@
-"""Rewrites `DISTINCT` as grouping, and `DISTINCT ON` and `LIMIT` as ranking."""
+"""Rewrites `DISTINCT`, `EXCEPT` and `INTERSECT` as grouping, and `DISTINCT ON` and `LIMIT` as ranking."""
 
+from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX
 from crossfeed.planner.clauses.select import find_select_item
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.syntax import Node, build_refusal, iterate_nodes
@@ -10,12 +11,39 @@ def rewrite_modifiers(query: Node, sandbox: Sandbox) -> Node:
     modifiers = {key: value for modifier in query["modifiers"] for key, value in modifier.items()}
     if modifiers.get("distinct_on_targets") or "limit" in modifiers:
         return query | {"qualify": _build_rank_condition(query, modifiers, sandbox)}
+    if query.get("setop_type") in ("EXCEPT", "INTERSECT"):
+        return _rewrite_set_operation(query, sandbox)
     if not modifiers and query.get("setop_all", True):
         return query
     grouped = sandbox.parse_query("SELECT * FROM (SELECT 1) AS distinct_rows GROUP BY ALL")
     changes: Node = {"modifiers": []} if modifiers else {"setop_all": True}
     grouped["from_table"]["subquery"]["node"] = query | changes
     return grouped
+
+
+def _rewrite_set_operation(query: Node, sandbox: Sandbox) -> Node:
+    """Count the copies of each row on either side of a union."""
+    side, copies = f"{HIDDEN_COLUMN_PREFIX}is_left", f"{HIDDEN_COLUMN_PREFIX}copy_count"
+    left, right = f"count(*) FILTER ({side})", f"count(*) FILTER (NOT {side})"
+    if query["setop_type"] == "INTERSECT":
+        count = f"least({left}, {right})"
+    else:
+        count = f"{left} - {right}" if query["setop_all"] else f"CAST({right} = 0 AS INTEGER)"
+    union = f"SELECT *, true AS {side} FROM (SELECT 1) a UNION ALL SELECT *, false FROM (SELECT 1) b"
+    groups = f"FROM ({union}) both_sides GROUP BY ALL HAVING {count} > 0"
+    sql = f"SELECT * EXCLUDE ({side}) {groups}"
+    if query["setop_all"]:
+        counted = f"SELECT * EXCLUDE ({side}), {count} AS {copies} {groups}"
+        sql = f"SELECT counted.* EXCLUDE ({copies}) FROM ({counted}) counted, unnest(range({copies}))"
+    result = sandbox.parse_query(sql) | {"cte_map": query["cte_map"]}
+    *others, last = query["children"]
+    first = query | {"children": others, "cte_map": {"map": []}} if len(others) > 1 else others[0]
+    branches = next(node for node in iterate_nodes(result) if node["type"] == "SET_OPERATION_NODE")[
+        "children"
+    ]
+    for branch, child in zip(branches, (first, last), strict=True):
+        branch["from_table"]["subquery"]["node"] = child
+    return result
 
 
 def _build_rank_condition(query: Node, modifiers: Node, sandbox: Sandbox) -> Node:

@@ -7,13 +7,22 @@ from typing import NamedTuple
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.planner.clauses import subqueries
-from crossfeed.planner.clauses.derived import build_top_rows, build_unnest
+from crossfeed.planner.clauses.aggregate_calls import format_direction
+from crossfeed.planner.clauses.as_of import (
+    RunningAggregates,
+    find_correlated_match,
+    has_only_aggregates,
+    list_match_pairs,
+    needs_only_nearest,
+)
+from crossfeed.planner.clauses.derived import build_as_of_match, build_top_rows, build_unnest
 from crossfeed.planner.clauses.grouping import Grouping, is_aggregate, is_scalar
 from crossfeed.planner.clauses.state import Bound, Query, QueryState, iterate_expression, transform_expression
 from crossfeed.planner.clauses.ties import TIE_BREAKER_FIELD, bind_tie_breaker, create_digests
+from crossfeed.planner.clauses.windows import WindowBinder
 from crossfeed.planner.expressions import normalize_call
 from crossfeed.planner.join_keys import may_parse_text
-from crossfeed.planner.logical import Block
+from crossfeed.planner.logical import AsOfRequest, Block
 from crossfeed.planner.restrictions import UNNEST_FUNCTIONS
 from crossfeed.planner.scalar import Scalar, Variable, compose_scalar, guard_scalar
 from crossfeed.planner.scope import Scope
@@ -33,6 +42,7 @@ class EnclosingQuery(NamedTuple):
 
     scope: Scope
     block: Block
+    is_existence_test: bool = False
 
 
 def find_select_item(node: Node, items: Sequence[Node]) -> Node:
@@ -77,6 +87,10 @@ def _remove_distinct(select: Node) -> Node:
     return select | {"modifiers": [] if is_plain else select["modifiers"]}
 
 
+def _build_unnest_refusal() -> ConfigError:
+    return build_refusal("more than one UNNEST in a select list, or one beside a window,", "Nest subqueries.")
+
+
 def _has_only_subqueries(node: Node) -> bool:
     """Return whether `node` has a subquery, and no window or `unnest`, which all rows take part in."""
     names = {part.get("function_name", "").lower() for part in iterate_expression(node)}
@@ -107,19 +121,34 @@ class SelectBinder:
             "where_clause": self._add_conditions(select["where_clause"]),
         }
         having, qualify = select["having"], select["qualify"]
+        keys, nodes = self._list_group_keys(select, items), [*items, *filter(None, [having, qualify])]
+        is_grouped = select["group_sets"] or keys or having
+        is_grouped = is_grouped or any(is_aggregate(part) for n in nodes for part in iterate_expression(n))
+        as_of = None
         if enclosing:
             read = self._find_read_variables(
                 [*items, *select["group_expressions"], having, qualify], enclosing
             )
-            state.block, self._correlation = subqueries.decorrelate_block(state.block, enclosing.block, read)
-        keys, nodes = self._list_group_keys(select, items), [*items, *filter(None, [having, qualify])]
-        is_grouped = (
-            keys or having or any(is_aggregate(part) for n in nodes for part in iterate_expression(n))
-        )
+            as_of = find_correlated_match(state.block, enclosing.block, read)
+            if (
+                as_of
+                and has_only_aggregates(select, items)
+                and not needs_only_nearest(state, select, items, as_of)
+            ):
+                return self._bind_running_aggregates(select, items, syntax, as_of)
+            is_existence_test = enclosing.is_existence_test and not (is_grouped or qualify)
+            if as_of and (is_existence_test or needs_only_nearest(state, select, items, as_of)):
+                state.block, self._correlation = as_of.right, list_match_pairs(as_of)
+            else:
+                as_of = None
+                state.block, self._correlation = subqueries.decorrelate_block(
+                    state.block, enclosing.block, read
+                )
+        sets = select["group_sets"] if len(select["group_sets"]) > 1 else []
         if is_grouped:
             if having and self._correlation and not keys:
                 raise build_refusal("HAVING without GROUP BY in a correlated subquery")
-            grouping = Grouping(state, self._bind_value)
+            grouping = Grouping(state, self._bind_value, sets)
             for key in keys:
                 grouping.add_key(key)
             self._correlation = tuple(
@@ -133,20 +162,51 @@ class SelectBinder:
             self._add_aliases(items)
             syntax |= {
                 "group_expressions": grouping.key_syntax,
-                "group_sets": [list(range(len(keys)))] if keys else [],
+                "group_sets": sets or ([list(range(len(keys)))] if keys else select["group_sets"]),
                 "aggregate_handling": "STANDARD_HANDLING",
                 "having": self._add_conditions(having),
             }
+        self._bind_windows([*items, *filter(None, [qualify])])
         outputs = [self._bind_item(item) for item in items]
         for part in iterate_expression(qualify) if qualify else ():
             if part["class"] == "WINDOW":  # Rows are numbered before any conjunct of QUALIFY filters them.
                 self._lower_node(part)
         syntax |= {"select_list": [item.syntax for item in outputs], "qualify": self._add_conditions(qualify)}
-        is_single_row = bool(is_grouped and not (keys or state.block.steps or self._references))
+        is_single_row = bool(is_grouped and not (keys or sets or state.block.steps or self._references))
         if is_grouped and self._correlation and not (keys or is_single_row):
             raise build_refusal("a subquery or a window beside the aggregate of a correlated subquery")
         values = tuple((item["alias"], output.value) for item, output in zip(items, outputs, strict=True))
-        return Query(state.block, values, syntax, select, self._correlation, is_single_row)
+        return Query(state.block, values, syntax, select, self._correlation, is_single_row, as_of)
+
+    def _bind_running_aggregates(
+        self, select: Node, items: Sequence[Node], syntax: Node, as_of: AsOfRequest
+    ) -> Query:
+        aggregates = RunningAggregates(self._state, self._bind_value, as_of)
+        lowered = [transform_expression(item, aggregates.find_replacement) for item in items]
+        block, as_of = aggregates.finish()
+        outputs = [self._bind_item(item) for item in lowered]
+        values = tuple((item["alias"], output.value) for item, output in zip(items, outputs, strict=True))
+        syntax = syntax | {"select_list": [item.syntax for item in outputs]}
+        return Query(block, values, syntax, select, list_match_pairs(as_of), True, as_of)
+
+    def _bind_windows(self, nodes: Sequence[Node]) -> None:
+        """Bind all windows together. A `row_number()` by itself is left, since it may have a limit."""
+        parts = (part for node in nodes for part in iterate_expression(node) if part["class"] == "WINDOW")
+        windows = {self._state.sandbox.format_expression(part): part for part in parts}
+        if [(item["function_name"].lower(), item["arg_orders"]) for item in windows.values()] in (
+            [],
+            [("row_number", [])],
+        ):
+            return
+        if any(part["class"] == "WINDOW" for w in windows.values() for part in [*iterate_expression(w)][1:]):
+            raise ConfigError("window function calls cannot be nested")
+        keys = [inner for _, inner in self._correlation]
+        binder = WindowBinder(self._state, self._bind_value, keys, self._group_keys)
+        bound = {sql: binder.bind_window(node) for sql, node in windows.items()}
+        if self._references:
+            raise _build_unnest_refusal()
+        binder.finish()
+        self._references = {sql: self._state.create_reference(item) for sql, item in bound.items()}
 
     def _find_read_variables(self, nodes: Sequence[Node | None], enclosing: EnclosingQuery) -> set[Variable]:
         """Return a superset of the variables of `enclosing` that `nodes` and their subqueries read."""
@@ -248,7 +308,7 @@ class SelectBinder:
             return None
         if (sql := self._state.sandbox.format_expression(node)) not in self._references:
             if self._references:
-                raise build_refusal("more than one window function or UNNEST in a SELECT", "Nest subqueries.")
+                raise _build_unnest_refusal()
             bound = self._bind_row_number(node) if is_window else bind_unnest(self._state, node)[0]
             self._references[sql] = self._state.create_reference(bound)
         return self._references[sql]
@@ -295,8 +355,7 @@ class SelectBinder:
         order, order_syntax = [], []
         for item in node["orders"]:
             key = state.bind_key(self._bind_value(item["expression"]), is_ordered=True)
-            nulls = "NULLS FIRST" if item["null_order"] == "NULLS FIRST" else "NULLS LAST"
-            order.append((key.value, f"{'DESC' if item['type'] == 'DESCENDING' else 'ASC'} {nulls}"))
+            order.append((key.value, format_direction(item)))
             order_syntax.append(item | {"expression": key.syntax})
         values = [*(key.value for key in keys), *(inner for _, inner in self._correlation)]
         if tie_breaker := bind_tie_breaker(state, [*values, *(key for key, _ in order)], self._group_keys):
@@ -310,8 +369,8 @@ class SelectBinder:
         syntax = node | {"partitions": [key.syntax for key in keys], "orders": order_syntax}
         return Bound(Scalar.from_variable(rows.indicator), syntax | {TIE_BREAKER_FIELD: bool(tie_breaker)})
 
-    def _bind_subquery(self, select: Node) -> Query:
-        enclosing = EnclosingQuery(self._state.scope, self._domain)
+    def _bind_subquery(self, select: Node, is_existence_test: bool) -> Query:
+        enclosing = EnclosingQuery(self._state.scope, self._domain, is_existence_test)
         try:
             return self._bind_query(select, enclosing)
         except ConfigError:
@@ -340,7 +399,10 @@ class SelectBinder:
                 and all(item["class"] == "STAR" for item in select["select_list"])
             ):
                 select["select_list"] = [state.build_syntax("true")]
-        query = subqueries.guard_correlation(self._bind_subquery(select), self._branch_conditions)
+        query = self._bind_subquery(select, is_existence_test=kind == "EXISTS")
+        if query.as_of:
+            state.block = Block((build_as_of_match(state.block, query.as_of),))
+        query = subqueries.guard_correlation(query, self._branch_conditions)
         self.subquery_stubs[id(node["subquery"]["node"])] = query.stub
         if kind == "ANY":
             value = subqueries.bind_membership(state, operands, query, is_condition, self._branch_conditions)

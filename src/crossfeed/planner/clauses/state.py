@@ -8,15 +8,15 @@ from typing import NamedTuple
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX
 from crossfeed.model.types import SourceType, get_carried_type
 from crossfeed.planner.expressions import bind_expression
-from crossfeed.planner.join_keys import build_keys
-from crossfeed.planner.logical import Block, Predicate
+from crossfeed.planner.join_keys import build_keys, build_ordered_keys
+from crossfeed.planner.logical import AsOfRequest, Block, Inequality, Predicate
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, cast_scalar
 from crossfeed.planner.scope import Scope
 from crossfeed.planner.source_types import comparisons, nesting
 from crossfeed.planner.source_types.rewriter import ExpressionRewriter
 from crossfeed.planner.source_types.terms import Term, TermBuilder, list_operands, map_children
-from crossfeed.planner.syntax import Node, build_column_reference, build_refusal
+from crossfeed.planner.syntax import Node, build_column_reference, build_refusal, split_conjuncts
 
 NULL_TYPE = '"NULL"'
 _FLOAT_PATTERN = re.compile(r"\b(FLOAT|DOUBLE)\b")
@@ -32,6 +32,7 @@ class Query:
         correlation: For a subquery, pairs of equal keys: one of the enclosing query, and one of `block`.
         is_single_row: Whether it aggregates all rows into one. Its outputs are then also right for the
             padding of a left join, which stands for no rows.
+        as_of: The match that the enclosing query's rows need first, since `correlation` reads its result.
     """
 
     block: Block
@@ -40,6 +41,7 @@ class Query:
     stub: Node
     correlation: tuple[tuple[Scalar, Scalar], ...] = ()
     is_single_row: bool = False
+    as_of: AsOfRequest | None = None
 
 
 class Bound(NamedTuple):
@@ -105,7 +107,31 @@ class QueryState:
             for side, operand, key in zip(("left", "right"), (left, right), keys or (), strict=False):
                 if operand.type == "VARCHAR" != key.type:  # `verify` can suppress only an explicit cast.
                     syntax[side] = self.build_syntax(f"CAST($1 AS {key.type})", syntax[side])
-        return Predicate(condition, frozenset(self.block.scans), keys), syntax
+        return Predicate(condition, frozenset(self.block.scans), keys, self._find_inequality(node)), syntax
+
+    def _find_inequality(self, node: Node) -> Inequality | None:
+        """Recognize `a < b` and `a < b OR (a = b AND c <= d)` between columns, in any direction."""
+        if node["type"] == "CONJUNCTION_OR" and len(node["children"]) == 2:
+            first, others = sorted(map(split_conjuncts, node["children"]), key=len)
+            if len(first) > 1 or len(others) != 2:
+                return None
+            equality, rest = sorted(others, key=lambda item: item["type"] != "COMPARE_EQUAL")
+            head, tail = self._find_inequality(first[0]), self._find_inequality(rest)
+            if not (head and tail and head.is_strict and equality["type"] == "COMPARE_EQUAL"):
+                return None
+            if {*(self._bind_ordered_keys(equality) or ())} != {*head.lesser, *head.greater}:
+                return None
+            return Inequality(head.lesser + tail.lesser, head.greater + tail.greater, tail.is_strict)
+        if not node["type"].startswith(("COMPARE_LESSTHAN", "COMPARE_GREATERTHAN")):
+            return None
+        if not (keys := self._bind_ordered_keys(node)):
+            return None
+        lesser, greater = keys if "LESS" in node["type"] else keys[::-1]
+        return Inequality((lesser,), (greater,), is_strict=node["type"].endswith("THAN"))
+
+    def _bind_ordered_keys(self, comparison: Node) -> tuple[Scalar, Scalar] | None:
+        left, right = (bind_expression(comparison[s], self.scope, self.sandbox) for s in ("left", "right"))
+        return build_ordered_keys(left, right, self.sandbox)
 
     def bind_equality(self, left: Bound, right: Bound) -> tuple[Predicate, Node]:
         return self.bind_predicate(self.build_syntax("$1 = $2", *map(self.create_reference, (left, right))))

@@ -38,7 +38,7 @@ def decorrelate_block(
 
     `output_variables` include those that the clauses after `WHERE` read.
     """
-    rest, correlated = _split_correlated(block)
+    rest, correlated = split_correlated(block)
     variables = block.variables
     pairs = tuple(
         (outer, inner)
@@ -68,11 +68,11 @@ def decorrelate_block(
     keys = tuple(
         (value, value)
         if variable in plain
-        else (_format_key(value), _format_key(Scalar.from_variable(variable)))
+        else (format_key(value), format_key(Scalar.from_variable(variable)))
         for variable, value in values.items()
     )
     values |= {Variable("key", key.type): key for key, _ in keys if not key.variable}
-    domain = build_aggregate(_split_correlated(enclosing)[0], values, {})
+    domain = build_aggregate(split_correlated(enclosing)[0], values, {})
     compared = enclosing.variables.intersection(values) - {outer.variable for outer, _ in pairs}
     domain = replace(domain, is_repeating_domain=bool(compared))
     return Block((*block.scans, domain), tuple(steps)), keys
@@ -95,7 +95,7 @@ def _precompute_condition(condition: Scalar, values: dict[Variable, Scalar]) -> 
     return compose_scalar("BOOLEAN", "COALESCE(", Scalar.from_variable(result), ", ", repeated, ")")
 
 
-def _format_key(value: Scalar) -> Scalar:
+def format_key(value: Scalar) -> Scalar:
     """Unlike the value, the text of a list matches for NULL, and tells -0.0 from 0.0."""
     return compose_scalar("VARCHAR", "CAST([CAST(", value, " AS VARCHAR)] AS VARCHAR)")
 
@@ -215,7 +215,7 @@ def _join_groups(state: QueryState, block: Block, pairs: KeyPairs, calls: Mappin
     return compose_scalar("BOOLEAN", "(", Scalar.from_variable(groups.primary_key[0]), " IS NOT NULL)")
 
 
-def _split_correlated(block: Block) -> tuple[Block, list[Predicate]]:
+def split_correlated(block: Block) -> tuple[Block, list[Predicate]]:
     variables = block.variables
     predicates = (step for step in block.steps if isinstance(step, Predicate))
     correlated = [item for item in predicates if not variables.issuperset(item.condition.variables)]

@@ -1,4 +1,4 @@
-"""Breaks the ties of `row_number()` by the rows' values, so that the plan and `Query.syntax` agree.
+"""Breaks the ties of window functions by the rows' values, so that the plan and `Query.syntax` agree.
 
 The last sort key is a hash of all columns in scope that can be computed from the view's mirrors. Rows
 that still tie differ in nothing that the view reads. Any other column would have to be mirrored for this.
@@ -7,9 +7,10 @@ The hash has 63 bits, which leaves `TIE_BREAKER_ERROR_BIT` to the engine.
 
 from collections.abc import Sequence
 
+from crossfeed.model.operations import has_unique_key
 from crossfeed.model.types import get_carried_type
 from crossfeed.planner.clauses.state import Bound, QueryState
-from crossfeed.planner.logical import Block, Scan
+from crossfeed.planner.logical import Applied, Block, Derived, Scan
 from crossfeed.planner.scalar import Scalar, Variable, compose_scalar
 from crossfeed.planner.syntax import build_column_reference
 
@@ -21,7 +22,7 @@ def bind_tie_breaker(
     state: QueryState, keys: Sequence[Scalar], group_keys: Sequence[Bound] | None
 ) -> Bound | None:
     """Return the key to sort by after `keys`, if one is needed. `group_keys` are those of a `GROUP BY`."""
-    if _is_identified_by(state.block, keys):
+    if is_identified_by(state.block, keys):
         return None
     rewriter = state.rewriter
     rewriter.has_ties = rewriter.has_order_dependence = True
@@ -66,9 +67,16 @@ def _substitute_digest(state: QueryState, column: Bound) -> Bound:
     )
 
 
-def _is_identified_by(block: Block, keys: Sequence[Scalar]) -> bool:
+def is_identified_by(block: Block, keys: Sequence[Scalar]) -> bool:
+    """Return whether no two rows of `block` have equal `keys`."""
     variables = {key.variable for key in keys}
     return all(
-        isinstance(scan, Scan) and scan.table.shard_count == 1 and variables >= set(scan.primary_key) > set()
+        (scan.table.shard_count == 1 if isinstance(scan, Scan) else _has_unique_key(scan))
+        and variables >= set(scan.primary_key) > set()
+        and all(variable.type not in ("FLOAT", "DOUBLE") for variable in scan.primary_key)
         for scan in block.list_all_scans()
     )
+
+
+def _has_unique_key(relation: Derived) -> bool:
+    return isinstance(relation, Applied) and has_unique_key(relation.operation)

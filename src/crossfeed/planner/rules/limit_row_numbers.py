@@ -1,11 +1,12 @@
-"""Takes the limit of each `row_number()` from a condition on it. One insert could renumber any other rows."""
+"""Takes the limit of each `row_number()` from a condition on it. Without one, it is a `Window`."""
 
 import re
 from dataclasses import replace
 
 import msgspec
 
-from crossfeed.model.operations import TopRows
+from crossfeed.model.operations import TopRows, Window, WindowFunction
+from crossfeed.planner.clauses.windows import ROW_NUMBER
 from crossfeed.planner.logical import (
     Applied,
     Block,
@@ -17,7 +18,6 @@ from crossfeed.planner.logical import (
     Scan,
     rewrite_blocks,
 )
-from crossfeed.planner.syntax import build_refusal
 
 _MAX_LIMIT = 10_000
 # Each matches a condition in which `x` is the row number, with the amount to subtract from its constant.
@@ -43,6 +43,18 @@ def _rewrite_block(block: Block) -> Block:
     return Block(tuple(_set_limit(scan, predicates) for scan in block.scans), tuple(steps))
 
 
+def _convert_to_window(scan: Applied, ranking: TopRows) -> Applied:
+    [rows] = scan.inputs
+    assert isinstance(rows, Projection)
+    window = Window(
+        partition_by=ranking.partition_by,
+        order=ranking.order,
+        functions=(WindowFunction("row_number() OVER ({window})", (), *ROW_NUMBER),),
+        has_tie_breaker=ranking.has_tie_breaker,
+    )
+    return replace(scan, inputs=(replace(rows, match_limit=None),), operation=window)
+
+
 def _set_limit(scan: Scan | Derived, predicates: list[Predicate]) -> Scan | Derived:
     if not isinstance(scan, Applied) or not isinstance(scan.operation, TopRows) or scan.operation.limit:
         return scan
@@ -54,10 +66,7 @@ def _set_limit(scan: Scan | Derived, predicates: list[Predicate]) -> Scan | Deri
         if (match := re.fullmatch(pattern, predicate.condition.format_sql(lambda _: "x").strip("()")))
     ]
     if not limits or min(limits) > _MAX_LIMIT:
-        raise build_refusal(
-            f"a LIMIT or a window function (OVER) that does not select at most {_MAX_LIMIT:,} rows",
-            "Add QUALIFY row_number() OVER (...) <= N, or number the rows in the queries that read the view.",
-        )
+        return _convert_to_window(scan, scan.operation)
     [rows] = scan.inputs
     if isinstance(rows, Projection) and rows.match_limit:
         rows = replace(rows, match_limit=msgspec.structs.replace(rows.match_limit, count=min(limits)))

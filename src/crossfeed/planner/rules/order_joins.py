@@ -17,6 +17,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import permutations
 
+from crossfeed.planner.clauses.derived import TRUE
 from crossfeed.planner.join_keys import can_precompute
 from crossfeed.planner.logical import (
     Block,
@@ -36,6 +37,9 @@ from crossfeed.planner.pipeline import Pipeline, build_pipeline, join_pipelines,
 from crossfeed.planner.scalar import Scalar, conjoin_scalars, guard_scalar
 from crossfeed.planner.syntax import build_refusal
 
+MAX_CROSS_JOIN_ROW_COUNT = 10_000
+
+_CONSTANT_PAIRS = (KeyPair(TRUE, TRUE, TRUE),)
 _Step = Predicate | LeftJoin
 _Edge = tuple[tuple[Scalar, Scalar], frozenset[Pipeline]]  # The keys of a pending equality, and its tables.
 
@@ -90,7 +94,7 @@ class _JoinOrderer:
         }
 
     def build_tree(self) -> LogicalNode:
-        while self._steps:
+        while self._steps or len(self._pipelines) > 1:
             if self._apply_early_filter():
                 continue
             candidates = [
@@ -101,11 +105,14 @@ class _JoinOrderer:
             elif candidates and (join := self._find_awaited_join()):
                 self._apply_join(join)
             elif not any(self._apply_fallible_step(step, candidates) for step in list(self._steps)):
-                break
+                if not (join := self._find_cross_join()):
+                    break
+                self._apply_join(join)
         if self._steps or len(self._pipelines) > 1:
             raise build_refusal(
                 f"a cross join or a join with no equality (the join of {self._find_unjoined_scan().label})",
-                "Join on left_expression = right_expression, combined with other conditions by AND. "
+                f"Unless one side has at most {MAX_CROSS_JOIN_ROW_COUNT:,} rows, join on "
+                "left_expression = right_expression, combined with other conditions by AND. "
                 "IS NOT DISTINCT FROM and OR are not equalities, and lists, structs, TIMETZ and collated "
                 "text cannot be join keys.",
             )
@@ -280,7 +287,8 @@ class _JoinOrderer:
         return (c for c in candidates if allow_fallible or not c.is_fallible)
 
     def _find_pruning_pairs(self, join: _Candidate) -> Iterator[KeyPair]:
-        steps = join.steps[0].predicates if isinstance(join.steps[0], LeftJoin) else self._steps
+        first = next(iter(join.steps), None)
+        steps = first.predicates if isinstance(first, LeftJoin) else self._steps
         predicates = [step for step in steps if isinstance(step, Predicate)]
         for predicate in predicates if join.is_many_to_many else ():
             pair = _orient_keys(predicate, join.left, join.right)
@@ -305,15 +313,32 @@ class _JoinOrderer:
             }
             yield _Candidate("inner", left, right, list(pairs.values()), [], list(pairs))
 
-    def _find_left_joins(self, join: LeftJoin) -> Iterator[_Candidate]:
+    def _find_cross_join(self) -> _Candidate | None:
+        """Return a join on a constant key that has a small side. One that a condition needs comes first."""
+        joins = [
+            join
+            for step in self._steps
+            if isinstance(step, LeftJoin)
+            for join in self._find_left_joins(step, allow_cross_join=True)
+        ]
+        products = [
+            _Candidate("inner", left, right, _CONSTANT_PAIRS, [], [])
+            for left, right in permutations(self._pipelines, 2)
+            if left.estimated_row_count >= right.estimated_row_count
+        ]
+        joins += sorted(products, key=lambda c: (not self._is_selective(c), c.right.estimated_row_count))
+        sizes = ((join, min(join.left.estimated_row_count, join.right.estimated_row_count)) for join in joins)
+        return next((join for join, size in sizes if size <= MAX_CROSS_JOIN_ROW_COUNT), None)
+
+    def _find_left_joins(self, join: LeftJoin, allow_cross_join: bool = False) -> Iterator[_Candidate]:
         right, predicates = self._right_sides[join], join.predicates
         variables = {v for predicate in predicates for v in predicate.condition.variables}
         variables.update(join.left_variables)
         for left in self._pipelines:
             if variables - right.input_indexes.keys() <= left.input_indexes.keys():
                 pairs, conditions = _split_left_join_predicates(predicates, left, right)
-                if pairs:
-                    yield _Candidate("left", left, right, pairs, conditions, [join])
+                if pairs or allow_cross_join:
+                    yield _Candidate("left", left, right, pairs or _CONSTANT_PAIRS, conditions, [join])
 
     def _find_unjoined_scan(self) -> Scan | Derived:
         scans = [s for step in self._steps if isinstance(step, LeftJoin) for s in step.right.scans]

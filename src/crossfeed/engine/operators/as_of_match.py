@@ -1,0 +1,160 @@
+"""The operator of an `AsOfMatch`. Both inputs are in ordered indexes, so no pair of rows is stored or tested.
+
+A changed left row seeks its predecessor on the right. A right row that comes or goes at time `t` can alter
+only the left rows from `t` up to the next right row, and none if another right row keeps that time.
+"""
+
+from collections.abc import Sequence
+from functools import partial
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from crossfeed.columnar.arrays import Indexes, Mask, expand_ranges, get_validity
+from crossfeed.engine.operators.base import LocalOperator, RangeState
+from crossfeed.engine.ordering.ordered_index import Entries
+from crossfeed.engine.ordering.sorted_rows import (
+    GROUP_SIZE,
+    KeyColumns,
+    Ranges,
+    SortedRows,
+    SortKey,
+    get_slots,
+    is_unknown,
+)
+from crossfeed.engine.relations.error_causes import (
+    CAUSE_TYPE,
+    append_column_indexes,
+    coalesce_causes,
+    find_deciding_errors,
+    find_error_cells,
+    get_column_bit,
+    read_causes,
+    sample_cell_errors,
+)
+from crossfeed.engine.relations.layout import ERROR_CAUSE_COLUMN, ERROR_MASK_COLUMN
+from crossfeed.engine.relations.relation import BEFORE_STEP, UNCHANGED
+from crossfeed.model.deltas import Delta
+from crossfeed.model.operations import AsOfMatch
+from crossfeed.model.row_errors import ErrorSample
+
+
+class AsOfMatchOperator(LocalOperator):
+    def __init__(self, operation: AsOfMatch, state: RangeState) -> None:
+        super().__init__(operation, state)
+        self._operation = operation
+        self._left, self._right = (state.relations[name] for name in operation.inputs)
+        self._left_layout, self._right_layout = (state.layouts[name] for name in operation.inputs)
+        self._key_count = len(operation.left_columns) - operation.time_count
+        times = operation.columns[-operation.time_count :]
+        self._result_names = state.layouts[operation.name].get_stored_names(item.name for item in times)
+        direction = "DESC" if operation.is_forward else "ASC"
+        # NULL passes no comparison, so it is before all times on the left, and after them on the right.
+        left_keys, right_keys = (
+            [SortKey(item.type, f"{direction} NULLS {side}") for item in times] for side in ("FIRST", "LAST")
+        )
+        self._left_rows = SortedRows(self._left, left_keys, partial(self._read_keys, False))
+        self._right_rows = SortedRows(self._right, right_keys, partial(self._read_keys, True))
+        self._block_size = self._left_rows.prefix_sizes[-1]
+
+    def clear_caches(self) -> None:
+        self._left_rows.clear()
+        self._right_rows.clear()
+
+    def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
+        left, changes = self._left, self._left_rows.apply_step()
+        affected = self._find_affected_rows(self._right_rows.apply_step())
+        old = self._left_rows.read_entries(expand_ranges(affected.starts, affected.ends - affected.starts))
+        old = old[UNCHANGED[left.states[get_slots(old)]]]
+        added = changes[~BEFORE_STEP[left.states[get_slots(changes)]]]
+        updates = Delta(left.read_rows(left.key_names, get_slots(old)), self._match_rows(old))
+        updates = self.relation.cancel_updates(updates)
+        return Delta.from_tables(
+            [left.read_rows(left.key_names, left.deleted), updates.deleted],
+            [self._match_rows(added), updates.inserted],
+        )
+
+    def sample_errors(self) -> ErrorSample:
+        key_names = self._operation.right_columns[: self._key_count]
+        return sample_cell_errors(self._right, self._right_layout, key_names)
+
+    def _find_affected_rows(self, changes: Entries) -> Ranges:
+        """Return the left rows whose match may differ after the `changes` of the right side."""
+        left, right, size = self._left_rows, self._right_rows, self._block_size
+        find_first_match = left.find_ends if self._operation.is_strict else left.find_starts
+        starts, ends = find_first_match(changes, size), left.find_ends(changes, GROUP_SIZE)
+        block = right.find_range(changes, size)
+        has_next = block.ends < right.find_ends(changes, GROUP_SIZE)
+        ends[has_next] = find_first_match(right.read_entries(block.ends[has_next]), size)
+        sizes = block.ends - block.starts
+        _, block_ids = np.unique(2 * block.starts + (sizes > 0), return_inverse=True)
+        signs = np.where(BEFORE_STEP[self._right.states[get_slots(changes)]], -1, 1)
+        is_kept = (sizes > 0) & (sizes > np.bincount(block_ids, signs)[block_ids])
+        ends[is_kept] = starts[is_kept]
+        has_error = is_unknown(changes)
+        starts[has_error], ends[has_error] = left.find_range(changes[has_error], GROUP_SIZE)
+        return Ranges(starts, ends).merge_overlaps()
+
+    def _match_rows(self, entries: Entries) -> pa.Table:
+        """Return the output for the left rows `entries`."""
+        right, slots = self._right_rows, get_slots(entries)
+        rows = self._left.read_rows(self._left.schema.names, slots)
+        names = self._left_layout.get_stored_names(self._operation.left_columns[: self._key_count])
+        is_complete = np.logical_and.reduce([get_validity(rows[name].combine_chunks()) for name in names])
+        ends = (right.find_starts if self._operation.is_strict else right.find_ends)(
+            entries, self._block_size
+        )
+        group_starts = right.find_starts(entries, GROUP_SIZE)
+        error_slots = np.full(len(slots), -1)
+        if len(self._right.error_slots):
+            [indexes] = (is_complete & (group_starts < ends)).nonzero()
+            first = right.read_entries(group_starts[indexes])
+            error_slots[indexes] = np.where(is_unknown(first), get_slots(first), -1)
+        is_matched = is_complete & (group_starts < ends) & (error_slots < 0)
+        matches = np.full(len(slots), -1)
+        matches[is_matched] = right.read_slots(ends[is_matched] - 1)
+        is_failed = self._find_left_errors(slots) | (error_slots >= 0)
+        matches[is_failed] = -1
+        time_names = self._right_layout.get_stored_names(self._operation.right_columns[self._key_count :])
+        columns = dict(zip(rows.column_names, rows.columns, strict=True))
+        columns |= zip(self._result_names, self._right.read_columns(time_names, matches), strict=True)
+        if ERROR_MASK_COLUMN in self.relation.schema.names:
+            columns |= self._mark_errors(slots, is_failed, error_slots)
+        return pa.table(columns, schema=self.relation.schema)
+
+    def _find_left_errors(self, slots: Indexes) -> Mask:
+        if not self._left.has_errors(slots):
+            return np.zeros(len(slots), np.bool_)
+        names = self._operation.left_columns
+        return np.logical_or.reduce(
+            [find_error_cells(self._left, self._left_layout, n, slots) for n in names]
+        )
+
+    def _mark_errors(self, slots: Indexes, is_failed: Mask, right_slots: Indexes) -> dict[str, pa.Array]:
+        """Return the error columns of the left rows `slots`, whose match is an error where `is_failed`."""
+        masks, causes = np.zeros(len(slots), np.int64), pa.nulls(len(slots), CAUSE_TYPE)
+        names = list(self._left_layout.stored_names)
+        cell_errors = [np.zeros(len(slots), np.bool_)] * len(names)
+        if self._left.has_errors(slots):
+            masks = self._left.read_column(ERROR_MASK_COLUMN, slots).fill_null(0).to_numpy()
+            causes = read_causes(self._left, slots)
+            cell_errors = [find_error_cells(self._left, self._left_layout, name, slots) for name in names]
+        if (right_slots >= 0).any():
+            causes = coalesce_causes(causes, read_causes(self._right, right_slots))
+        for index in range(len(names), len(self._operation.columns)):
+            masks = masks | is_failed * get_column_bit(index)
+            cell_errors.append(is_failed)
+        return {
+            ERROR_MASK_COLUMN: pc.if_else(masks != 0, masks, None),
+            ERROR_CAUSE_COLUMN: append_column_indexes(causes, cell_errors),
+        }
+
+    def _read_keys(self, is_right: bool, slots: Indexes) -> KeyColumns:
+        operation, has_error = self._operation, None
+        relation, layout = (self._right, self._right_layout) if is_right else (self._left, self._left_layout)
+        names = operation.right_columns if is_right else operation.left_columns
+        arrays = relation.read_columns(layout.get_stored_names(names), slots)
+        if is_right and relation.has_errors(slots):
+            has_error = find_deciding_errors(relation, layout, layout.stored_names, slots)
+        return KeyColumns(arrays[: self._key_count], arrays[self._key_count :], has_error)

@@ -1,0 +1,198 @@
+"""A sorted set of fixed-width entries, with batched updates and access by rank.
+
+It is a B+ tree of two levels. Entries are in pages, and a directory lists the pages in order with their first
+entries and ranks. An update merges the changes into the pages that they touch, and copies the directory,
+which is about a hundredth of the entries.
+"""
+
+import numba
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from crossfeed.columnar.arrays import Indexes
+from crossfeed.engine.ordering.sorting import sort_columns
+
+Entries = NDArray[np.uint64]
+"""One row of words for each entry. Entries compare word by word."""
+
+PAGE_CAPACITY = 128
+
+
+@numba.njit(cache=True, nogil=True, inline="always")
+def _is_less(left: np.ndarray, left_row: int, right: np.ndarray, right_row: int) -> bool:
+    word = 0
+    while word < left.shape[1] - 1 and left[left_row, word] == right[right_row, word]:
+        word += 1
+    return bool(left[left_row, word] < right[right_row, word])
+
+
+@numba.njit(cache=True, nogil=True, inline="always")
+def _copy_entry(source: np.ndarray, source_row: int, target: np.ndarray, target_row: int) -> None:
+    for word in range(source.shape[1]):
+        target[target_row, word] = source[source_row, word]
+
+
+@numba.njit(cache=True, nogil=True)
+def _find_lower_bound(entries: np.ndarray, start: int, end: int, keys: np.ndarray, key_row: int) -> int:
+    while start < end:
+        middle = (start + end) >> 1
+        if _is_less(entries, middle, keys, key_row):
+            start = middle + 1
+        else:
+            end = middle
+    return start
+
+
+@numba.njit(cache=True, nogil=True)
+def _find_ranks(
+    pool: np.ndarray, offsets: np.ndarray, first_entries: np.ndarray, ranks: np.ndarray, keys: np.ndarray
+) -> np.ndarray:
+    results = np.zeros(len(keys), np.int64)
+    for row in range(len(keys)):
+        page = _find_lower_bound(first_entries, 0, len(offsets), keys, row) - 1
+        if page >= 0:
+            end = offsets[page] + ranks[page + 1] - ranks[page]
+            results[row] = (
+                ranks[page] + _find_lower_bound(pool, offsets[page], end, keys, row) - offsets[page]
+            )
+    return results
+
+
+@numba.njit(cache=True, nogil=True)
+def _find_pool_rows(offsets: np.ndarray, first_ranks: np.ndarray, ranks: np.ndarray) -> np.ndarray:
+    rows, page = np.empty(len(ranks), np.int64), 0
+    for index, rank in enumerate(ranks):
+        if not first_ranks[page] <= rank < first_ranks[page + 1]:
+            page = np.searchsorted(first_ranks, rank, side="right") - 1
+        rows[index] = offsets[page] + rank - first_ranks[page]
+    return rows
+
+
+@numba.njit(cache=True, nogil=True)
+def _merge_page(page: np.ndarray, changes: np.ndarray, merged: np.ndarray) -> int:
+    """Write the symmetric difference of `page` and `changes` to `merged`, and return its length."""
+    row = length = 0
+    for change in range(len(changes)):
+        while row < len(page) and _is_less(page, row, changes, change):
+            _copy_entry(page, row, merged, length)
+            row, length = row + 1, length + 1
+        if row < len(page) and not _is_less(changes, change, page, row):
+            row += 1
+        else:
+            _copy_entry(changes, change, merged, length)
+            length += 1
+    for remaining_row in range(row, len(page)):
+        _copy_entry(page, remaining_row, merged, length + remaining_row - row)
+    return length + len(page) - row
+
+
+@numba.njit(cache=True, nogil=True)
+def _apply_changes(
+    pool: np.ndarray,
+    offsets: np.ndarray,
+    first_entries: np.ndarray,
+    ranks: np.ndarray,
+    changes: np.ndarray,
+    free_offsets: np.ndarray,
+    free_count: int,
+    capacity: int,
+) -> tuple[np.ndarray, np.ndarray, np.ndarray, int]:
+    """Return the new directory and `free_count`. A page that becomes small joins the one before it."""
+    size, fill = len(offsets) + free_count, capacity * 3 // 4
+    new_offsets, new_ranks = np.empty(size, np.int64), np.zeros(size + 1, np.int64)
+    new_entries = np.empty((size, pool.shape[1]), np.uint64)
+    merged = np.empty((capacity + len(changes), pool.shape[1]), np.uint64)
+    count = start = 0
+    for page in range(max(len(offsets), 1)):
+        end = start
+        while end < len(changes) and (
+            page + 1 >= len(offsets) or _is_less(changes, end, first_entries, page + 1)
+        ):
+            end += 1
+        offset, length = (offsets[page], ranks[page + 1] - ranks[page]) if len(offsets) else (0, 0)
+        if end == start:
+            new_offsets[count], new_ranks[count + 1] = offset, new_ranks[count] + length
+            _copy_entry(first_entries, page, new_entries, count)
+            count += 1
+            continue
+        length, start = _merge_page(pool[offset : offset + length], changes[start:end], merged), end
+        if len(offsets):
+            free_offsets[free_count], free_count = offset, free_count + 1
+        previous_length = new_ranks[count] - new_ranks[max(count - 1, 0)]
+        if count > 0 and previous_length + length <= fill:
+            for row in range(length):
+                _copy_entry(merged, row, pool, new_offsets[count - 1] + previous_length + row)
+            new_ranks[count] += length
+            continue
+        part_count = min(length, 1) if length <= capacity else -(-length // fill)
+        for part in range(part_count):
+            first, last = length * part // part_count, length * (part + 1) // part_count
+            free_count -= 1
+            new_offsets[count], new_ranks[count + 1] = (
+                free_offsets[free_count],
+                new_ranks[count] + last - first,
+            )
+            for row in range(first, last):
+                _copy_entry(merged, row, pool, new_offsets[count] + row - first)
+            _copy_entry(merged, first, new_entries, count)
+            count += 1
+    return new_offsets[:count], new_entries[:count], new_ranks[: count + 1], free_count
+
+
+def sort_entries(entries: Entries) -> Entries:
+    order = sort_columns(
+        [pa.array(np.ascontiguousarray(words)) for words in entries.T], ["ASC"] * entries.shape[1]
+    )
+    return entries.take(order, axis=0)
+
+
+class OrderedIndex:
+    """An entry's *rank* is the number of smaller entries."""
+
+    def __init__(self, word_count: int) -> None:
+        self._capacity = PAGE_CAPACITY
+        self._pool = self._first_entries = np.empty((0, word_count), np.uint64)
+        self._offsets = self._free_offsets = np.empty(0, np.int64)
+        self._first_ranks = np.zeros(1, np.int64)
+        self._free_count = 0
+
+    def __len__(self) -> int:
+        return int(self._first_ranks[-1])
+
+    def toggle_entries(self, changes: Entries) -> None:
+        """Remove those of the sorted, distinct `changes` that are in the set, and add the others."""
+        if len(changes) == 0:
+            return
+        touched_count = min(len(changes), len(self._offsets))
+        self._reserve_pages(2 * touched_count + len(changes) // (self._capacity * 3 // 4) + 1)
+        self._offsets, self._first_entries, self._first_ranks, self._free_count = _apply_changes(
+            self._pool,
+            self._offsets,
+            self._first_entries,
+            self._first_ranks,
+            changes,
+            self._free_offsets,
+            self._free_count,
+            self._capacity,
+        )
+
+    def find_ranks(self, keys: Entries) -> Indexes:
+        return _find_ranks(self._pool, self._offsets, self._first_entries, self._first_ranks, keys)
+
+    def read_entries(self, ranks: Indexes) -> Entries:
+        return self._pool.take(_find_pool_rows(self._offsets, self._first_ranks, ranks), axis=0)
+
+    def _reserve_pages(self, page_count: int) -> None:
+        """The free pages are a stack with the new ones at its bottom, so those stay untouched memory."""
+        if page_count <= self._free_count:
+            return
+        old_size = len(self._pool)
+        size = old_size * 5 // 4 // self._capacity * self._capacity + page_count * self._capacity
+        pool = np.empty((size, self._pool.shape[1]), np.uint64)
+        used_size = self._offsets.max(initial=-self._capacity) + self._capacity
+        pool[:used_size] = self._pool[:used_size]
+        added = np.arange(old_size, size, self._capacity)[::-1]
+        free = np.concatenate([added, self._free_offsets[: self._free_count]])
+        self._pool, self._free_count = pool, len(free)
+        self._free_offsets = np.pad(free, (0, len(self._offsets)))
