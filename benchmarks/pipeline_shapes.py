@@ -141,6 +141,14 @@ SHAPES = {
     ),
 }
 _SKEWED_CUSTOMER = "CASE WHEN random() < 0.3 THEN 0 ELSE random() ^ 3 * {rows} / 10 END::int8 AS customer_id"
+SHAPES["appends"] = Shape(
+    {"orders": Table(1, 1, f"{_SKEWED_CUSTOMER}, {_AMOUNT}")},
+    ["SELECT id, sum(amount) OVER (PARTITION BY customer_id ORDER BY id) AS total FROM erp.orders"],
+    row_count=10_000_000,
+    backlog_change_count=0,
+    transaction_row_count=400,
+    insert_share=1,
+)
 OPERATOR_SHAPE = Shape(
     {
         "orders": Table(1, 4, f"{_SKEWED_CUSTOMER}, {_AMOUNT}"),

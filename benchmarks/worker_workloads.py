@@ -165,6 +165,19 @@ OPERATOR_VIEWS = {
         FROM db.orders o FULL JOIN db.shipments s ON s.order_id = o.id""",
     "union": "SELECT id, amount FROM db.orders UNION ALL SELECT order_id, amount FROM db.shipments",
     "unnest": "SELECT id, unnest([amount, amount + 1, amount + 2]) AS price FROM db.orders",
+    "lag": "SELECT id, amount - lag(amount) OVER (PARTITION BY customer_id ORDER BY id) AS x FROM db.orders",
+    "running-total": "SELECT id, sum(amount) OVER (PARTITION BY id // 10 ORDER BY id) AS x FROM db.orders",
+    "rank": "SELECT id, rank() OVER (PARTITION BY id // 10 ORDER BY amount) AS x FROM db.orders",
+    "moving-sum": """SELECT id, sum(amount) OVER (PARTITION BY customer_id ORDER BY id ROWS 6 PRECEDING) AS x
+        FROM db.orders""",
+    "as-of": """SELECT o.id, o.amount, s.amount AS cost FROM db.orders o
+        ASOF LEFT JOIN db.shipments s ON s.id % 3 = o.customer_id % 3 AND s.id <= o.id""",
+    "string-agg": "SELECT id // 10 AS k, string_agg(amount, ',' ORDER BY id) AS x FROM db.orders GROUP BY 1",
+    "median": "SELECT id // 10 AS k, median(amount) AS x FROM db.orders GROUP BY 1",
+    "large-median": "SELECT customer_id, median(amount) AS x FROM db.orders GROUP BY 1",
+    "stddev": "SELECT customer_id, stddev(amount)::REAL AS x FROM db.orders GROUP BY 1",
+    "rollup": "SELECT customer_id % 9 AS k, customer_id, sum(amount) FROM db.orders GROUP BY ROLLUP (1, 2)",
+    "except": "SELECT id FROM db.orders EXCEPT SELECT order_id FROM db.shipments",
 }
 _OPERATOR_TABLES = {
     "orders": Table(1, 0.8, _ORDERS.replace("order_id", "id")),

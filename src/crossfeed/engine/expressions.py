@@ -137,7 +137,7 @@ class ExpressionEvaluator:
         """Return the result of `sql`, which can read the table `rows`. Raises `DataError`."""
         try:
             self._connection.register("rows", pa.table({"unused": [0]}) if rows is None else rows)
-            return self._connection.execute(sql).to_arrow_table()
+            return self._connection.sql(sql).to_arrow_table()
         except duckdb.OutOfMemoryException:
             raise
         except duckdb.Error as error:

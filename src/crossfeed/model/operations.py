@@ -137,7 +137,7 @@ class AsOfMatch(BaseOperation, frozen=True):
     `left_columns` and `right_columns` are the keys and then `time_count` columns of equal fixed-width types,
     which compare in order. If it `is_forward`, the result is the earliest time from its own on. The right
     input is replicated, or both are partitioned by the keys. An error in a right row with a known key is one
-    in the result of each left row with that key.
+    in the result of each left row of that key which it may precede.
     """
 
     left_columns: tuple[str, ...]

@@ -10,6 +10,8 @@ from msgspec.structs import replace
 
 from crossfeed.engine.joins.tuple_evaluator import TupleEvaluator
 from crossfeed.model.changes import Changes, Operation
+from crossfeed.model.operations import AsOfMatch
+from crossfeed.planner.clauses import as_of
 from tests.engine.literal_tables import LiteralTables, count_view_rows
 from tests.engine.local_cluster import LocalCluster
 from tests.engine.operators.test_ties import verify_literal_view
@@ -39,17 +41,18 @@ STORED_PRODUCT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="t
 REPEATED_JOIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no index orders the matches")
 
 
+@pytest.fixture
+def without_as_of_matches(monkeypatch):
+    monkeypatch.setattr(as_of, "MATCHES_SUBQUERIES", False)
+
+
 @pytest.mark.parametrize("estimates", [(10**6, 100), (100, 10**9)], ids=str)
 @pytest.mark.parametrize(
     "value",
     [
         *(pytest.param(value, id=name) for name, value in SUBQUERIES.items()),
-        pytest.param(f"(SELECT sum(r.price) {RATES})", id="sum", marks=STORED_PRODUCT),
-        pytest.param(
-            LATEST_PRICE.replace("db.r", "db.r JOIN db.o c ON c.id = r.price"),
-            id="join",
-            marks=STORED_PRODUCT,
-        ),
+        pytest.param(f"(SELECT sum(r.price) {RATES})", id="sum"),
+        pytest.param(LATEST_PRICE.replace("db.r", "db.r JOIN db.o c ON c.id = r.price"), id="join"),
     ],
 )
 def test_stored_row_count_is_linear(value, estimates, tmp_path):
@@ -73,31 +76,30 @@ def test_fallible_filter_of_the_larger_table_protects_its_key():
     assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
 
 
-@STORED_PRODUCT
-def test_larger_table_with_a_fallible_key_and_filter_has_a_limit():
+def test_larger_table_with_a_fallible_key_and_filter_stores_no_pairs():
     tables = [build_table("db.o", COLUMNS, 100), build_table("db.r", COLUMNS, 10**9)]
     rows = RATES.replace("r.lane", "r.lane + 1")
     plan = plan_sql(f"SELECT o.id FROM db.o WHERE EXISTS ({rows} AND r.price + 1 > 5)", tables)
-    assert any(stage.match_limit for stage in plan.join_stages)
+    assert any(isinstance(stage, AsOfMatch) for stage in plan.stages)
 
 
-@STORED_PRODUCT
 @pytest.mark.parametrize(
     "value",
     [
         f"(SELECT count(*) {RATES})",
         f"(SELECT max(r.price) - min(r.price) {RATES})",
-        f"o.price IN (SELECT r.price {RATES})",
+        pytest.param(f"o.price IN (SELECT r.price {RATES})", marks=STORED_PRODUCT),
         f"EXISTS ({RATES} AND r.price IN (SELECT id FROM db.o))",
     ],
     ids=["count", "two-aggregates", "in", "subquery"],
 )
-def test_subquery_with_an_inequality_has_a_limit(value):
+def test_subquery_with_an_inequality_stores_no_pairs(value):
     tables = [build_table("db.o", COLUMNS, 10**6), build_table("db.r", COLUMNS, 100)]
     plan = plan_sql(f"SELECT o.id FROM db.o WHERE {value}", tables)
-    assert any(stage.match_limit for stage in plan.join_stages)
+    assert any(isinstance(stage, AsOfMatch) for stage in plan.stages)
 
 
+@pytest.mark.usefixtures("without_as_of_matches")
 def test_key_with_many_matches_stays_in_one_range():
     tables = LiteralTables(o=(COLUMNS, 10**9, "VALUES (1, 1, 20, 0)"), r=(COLUMNS, 10**9, ROWS))
     sql = f"SELECT o.id, (SELECT max(r.id) {RATES}) AS x FROM db.o"
@@ -108,6 +110,7 @@ def test_key_with_many_matches_stays_in_one_range():
         assert count_view_rows(cluster) == tables.compute_expected_rows(sql) and not cluster.hot_keys
 
 
+@pytest.mark.usefixtures("without_as_of_matches")
 @pytest.mark.parametrize("result_count", [0, 1, 2, 15, pytest.param(19, marks=REPEATED_JOIN)])
 @pytest.mark.parametrize("name", ["maximum", "in"])
 def test_outer_row_with_few_results_is_not_joined_again(name, result_count, monkeypatch):
@@ -139,11 +142,16 @@ def generate_changes(mirror, random, error_probability):
     rows = pa.table({name: pa.array(items, pa.int64()) for name, items in {"id": ids, **columns}.items()})
     changes = Changes.from_rows(rows.select(mirror.table.value_names)).conform_to(mirror.table)
     if random.random() < error_probability:
-        changes = set_errors(changes, random.choice(mirror.table.value_names[1:]), np.arange(len(ids)) < 2)
+        changes = set_errors(
+            changes,
+            random.choice([*filter(mirror.table.has_error_column, mirror.table.value_names[1:])]),
+            np.arange(len(ids)) < 2,
+        )
     operations = random.choices([Operation.UPSERT, Operation.DELETE], [3, 1], k=len(ids))
     return Changes(changes.rows, np.array(operations, np.uint8))
 
 
+@pytest.mark.usefixtures("without_as_of_matches")
 @pytest.mark.parametrize("name", SUBQUERIES)
 @pytest.mark.parametrize("seed", SEEDS)
 def test_rows_and_blocking_equal_those_without_the_limit(seed, name, monkeypatch):
@@ -157,7 +165,33 @@ def test_rows_and_blocking_equal_those_without_the_limit(seed, name, monkeypatch
     plan = plan_sql(f"SELECT o.id, {SUBQUERIES[name]} AS x FROM db.o", tables)
     assert any(stage.match_limit for stage in plan.join_stages)
     stages = (replace(item, match_limit=None) if item in plan.join_stages else item for item in plan.stages)
-    expected = LocalCluster(replace(plan, stages=tuple(stages)), 1)
+    compare_under_errors(plan, replace(plan, stages=tuple(stages)), random)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        LATEST_PRICE.replace("DESC", "DESC, r.id"),
+        f"(SELECT sum(r.price) {RATES})",
+        f"(SELECT max(r.day) {RATES})",
+        f"EXISTS ({RATES.replace('<=', '>')} AND r.price > 3)",
+    ],
+    ids=["latest", "sum", "max", "exists"],
+)
+@pytest.mark.parametrize("seed", SEEDS)
+def test_as_of_match_has_the_rows_and_blocking_of_all_pairs(seed, value, monkeypatch):
+    random, plans = Random(f"{value} {seed}"), []
+    tables = [build_table(label, COLUMNS, random.choice([100, 10**9])) for label in ("db.o", "db.r")]
+    tables = [replace(table, fallible_columns=frozenset(["day", "price"])) for table in tables]
+    for is_enabled in (True, False):
+        monkeypatch.setattr(as_of, "MATCHES_SUBQUERIES", is_enabled)
+        plans.append(plan_sql(f"SELECT o.id, {value} AS x FROM db.o", tables))
+        assert any(isinstance(stage, AsOfMatch) for stage in plans[-1].stages) == is_enabled
+    compare_under_errors(*plans, random)
+
+
+def compare_under_errors(plan, plain_plan, random):
+    expected = LocalCluster(plain_plan, 1)
     cluster = RestartableCluster(plan, 2, random)
     for index in range(16):
         mirrors = random.sample(plan.mirrors, random.randint(1, 2))

@@ -1,14 +1,24 @@
 """Windows, as-of joins, ordered aggregates, set operations and constant tables, against DuckDB."""
 
+import math
 from pathlib import Path
 from random import Random
 
+import numpy as np
 import pytest
 
+from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.ordering import ordered_index
+from crossfeed.model.changes import Changes
+from tests.engine.literal_tables import LiteralTables, count_view_rows
 from tests.engine.operators.test_operators import SEED_COUNT, check_through_faults, read_views
+from tests.engine.operators.test_ties import verify_literal_view
 from tests.engine.random_view import RandomView
+from tests.engine.random_windows import ChangingTables, generate_as_of_view, generate_window_view
 from tests.engine.reference import assert_verification_passes
+from tests.engine.restartable_cluster import RestartableCluster
+from tests.engine.test_subquery_errors import create_tables
+from tests.planner.catalog import plan_sql
 
 VIEWS = read_views(Path(__file__).with_name("ordered_views.sql"))
 
@@ -25,3 +35,120 @@ def test_view_is_exact_through_rollbacks_and_resizes(seed, title, tmp_path):
     view = RandomView(random, sql=VIEWS[title], extra_value_count=4)
     cluster = check_through_faults(view, random, 10)
     assert_verification_passes(cluster, view.view_sql, view.describe_table, view.read_rows, tmp_path)
+
+
+@pytest.mark.parametrize("generate_view", [generate_window_view, generate_as_of_view])
+@pytest.mark.parametrize("seed", range(15 * SEED_COUNT))
+def test_random_view_is_exact_at_every_version(seed, generate_view, tmp_path):
+    """With ties, the reference is `verify`, which gives DuckDB the same tie breaker."""
+    random, has_ties = Random(seed), seed % 3 == 0
+    tables = ChangingTables(random)
+    print(sql := generate_view(random, has_ties))
+    cluster = RestartableCluster(plan_sql(sql, tables.descriptions), random.randint(1, 3), random)
+    tables.upsert_tables(cluster)
+    for _ in range(12):
+        changes = tables.change_tables(cluster.plan)
+        if random.random() < 0.1:
+            cluster.run_step(dict(changes))
+            cluster.roll_back()
+        if random.random() < 0.1:
+            cluster.restart_workers(random.randint(1, 4))
+        cluster.apply(changes)
+        if not has_ties:
+            assert count_view_rows(cluster) == tables.compute_expected_rows(sql), sql
+    verify_literal_view(tables, cluster, sql, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("value", "max_row_count"),
+    [
+        ("lag(v) OVER (ORDER BY id)", 4),
+        ("sum(v) OVER (ORDER BY id)", 11),
+        ("rank() OVER (ORDER BY id)", 11),
+        ("avg(v) OVER (ORDER BY id RANGE 3 PRECEDING)", 9),
+        ("(SELECT sum(u.v) FROM db.t u WHERE u.id <= t.id)", 11),
+    ],
+)
+def test_change_in_a_large_partition_reads_only_nearby_rows(value, max_row_count, monkeypatch):
+    tables = LiteralTables(t=("id BIGINT; v BIGINT", 10**9, "SELECT range, range % 7 FROM range(5000)"))
+    sql = f"SELECT id, {value} AS x FROM db.t"
+    cluster, row_counts, evaluate_query = tables.load_view(sql), [], ExpressionEvaluator.evaluate_query
+
+    def count_rows(evaluator, query, rows):
+        row_counts.append(rows.num_rows)
+        return evaluate_query(evaluator, query, rows)
+
+    monkeypatch.setattr(ExpressionEvaluator, "evaluate_query", count_rows)
+    rows = tables.database.sql("UPDATE db.t SET v = 100 WHERE id = 4990 RETURNING *").to_arrow_table()
+    [mirror] = cluster.plan.mirrors
+    cluster.apply({(mirror.name, 0): Changes.from_rows(rows.select(mirror.table.value_names))})
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
+    assert max(row_counts, default=0) <= max_row_count
+
+
+def test_running_sum_of_doubles_is_rounded_once():
+    values = [0.1, 0.2, 0.3, 1e17, -1e17, -0.6, 1e-30, 1e300, -1e300, math.inf, -math.inf]
+    rows = ", ".join(f"({index}, '{value}'::DOUBLE)" for index, value in enumerate(values))
+    tables = LiteralTables(t=("id BIGINT; v DOUBLE", 100, f"VALUES {rows}"))
+    cluster = tables.load_view("SELECT id, sum(v) OVER (ORDER BY id) AS x FROM db.t")
+    *sums, infinite, undefined = cluster.read_view().sort_by("id")["x"].to_pylist()
+    assert sums == pytest.approx([math.fsum(values[: end + 1]) for end in range(9)], rel=1e-12, abs=0)
+    assert sums[2] == sums[4] == 0.6 and infinite == math.inf and math.isnan(undefined)
+
+
+def test_variance_keeps_its_digits_beside_a_large_mean():
+    tables = LiteralTables(t=("id BIGINT; v DOUBLE", 100, "SELECT range, 1e15 + range FROM range(3)"))
+    assert count_view_rows(tables.load_view("SELECT var_samp(v), stddev(v) AS s FROM db.t")) == {(1, 1): 1}
+
+
+@pytest.mark.parametrize(
+    ("sql", "is_blocked"),
+    [
+        ("SELECT sum(text::INT) OVER (ORDER BY id) AS x FROM db.e", True),
+        ("SELECT rank() OVER (ORDER BY text::INT) AS x FROM db.e", True),
+        ("SELECT sum(text::INT) FILTER (ref = 1) OVER (ORDER BY id) AS x FROM db.e", False),
+        (
+            "FROM (SELECT ref, text::INT AS v, lag(id) OVER (ORDER BY ref, id) AS x FROM db.e) WHERE ref = 1",
+            False,
+        ),
+        ("SELECT median(text::INT) AS x FROM db.e", True),
+        ("SELECT (SELECT median(text::INT) FROM db.e WHERE e.ref = o.id) AS x FROM db.o", False),
+        ("SELECT o.id FROM db.e ASOF JOIN db.o ON e.text::INT >= o.amount", True),
+        ("SELECT o.id FROM db.e ASOF LEFT JOIN db.o ON e.text::INT >= o.amount WHERE e.ref = 1", False),
+        ("SELECT o.id FROM db.o ASOF JOIN db.e ON o.amount >= e.text::INT", True),
+        ("SELECT (SELECT sum(text::INT) FROM db.e WHERE e.ref = o.id AND e.id > o.id) AS x FROM db.o", False),
+        (
+            "SELECT (SELECT sum(text::INT) FROM db.e WHERE e.ref = o.id + 8 AND e.id > o.id) AS x FROM db.o",
+            True,
+        ),
+        (
+            "FROM db.o WHERE EXISTS (FROM db.e WHERE e.ref = o.id + 8 AND text::INT < o.id)",
+            True,
+        ),
+        (
+            "SELECT CASE ref WHEN 1 THEN (SELECT count(*) FROM db.o WHERE o.id <= text::INT) END FROM db.e",
+            False,
+        ),
+    ],
+)
+def test_error_blocks_until_it_is_corrected_if_it_is_needed(sql, is_blocked):
+    tables = create_tables()
+    cluster = tables.load_view(sql, 3)
+    for text in ("0", "x", "1"):
+        assert bool(cluster.errors.blocking.count) == (is_blocked and text != "x")
+        tables.database.execute(f"UPDATE db.e SET text = '{text}' WHERE id = 50")
+        tables.upsert_tables(cluster, "e")
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
+
+
+@pytest.mark.parametrize("seed", range(3 * SEED_COUNT))
+def test_index_equals_a_sorted_set(seed):
+    random, index, expected = np.random.default_rng(seed), ordered_index.OrderedIndex(2), set()
+    for _ in range(200):
+        changes = {*map(tuple, random.integers(20, size=(random.choice([1, 5, 300]), 2)).tolist())}
+        changes = set(sorted(expected)[random.integers(3) :]) if random.random() < 0.05 else changes
+        expected ^= changes
+        index.toggle_entries(np.array(sorted(changes), np.uint64).reshape(-1, 2))
+        entries = index.read_entries(np.arange(len(index)))
+        assert [*map(tuple, entries.tolist())] == sorted(expected)
+        assert index.find_ranks(entries).tolist() == [*range(len(expected))]

@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.columnar.arrays import Indexes, Mask, expand_ranges, get_validity
+from crossfeed.columnar.arrays import Indexes, Mask, expand_ranges, get_array, get_validity
 from crossfeed.engine.operators.base import LocalOperator, RangeState
 from crossfeed.engine.ordering.ordered_index import Entries
 from crossfeed.engine.ordering.sorted_rows import (
@@ -22,6 +22,7 @@ from crossfeed.engine.ordering.sorted_rows import (
     SortKey,
     get_slots,
     is_unknown,
+    mark_unknown,
 )
 from crossfeed.engine.relations.error_causes import (
     CAUSE_TYPE,
@@ -100,18 +101,17 @@ class AsOfMatchOperator(LocalOperator):
         """Return the output for the left rows `entries`."""
         right, slots = self._right_rows, get_slots(entries)
         rows = self._left.read_rows(self._left.schema.names, slots)
-        names = self._left_layout.get_stored_names(self._operation.left_columns[: self._key_count])
-        is_complete = np.logical_and.reduce([get_validity(rows[name].combine_chunks()) for name in names])
-        ends = (right.find_starts if self._operation.is_strict else right.find_ends)(
-            entries, self._block_size
-        )
-        group_starts = right.find_starts(entries, GROUP_SIZE)
+        names = self._left_layout.get_stored_names(self._operation.left_columns[: self._key_count + 1])
+        is_complete = np.logical_and.reduce([get_validity(get_array(rows, name)) for name in names])
+        find_ends = right.find_starts if self._operation.is_strict else right.find_ends
+        starts, ends = right.find_starts(entries, GROUP_SIZE), find_ends(entries, self._block_size)
         error_slots = np.full(len(slots), -1)
         if len(self._right.error_slots):
-            [indexes] = (is_complete & (group_starts < ends)).nonzero()
-            first = right.read_entries(group_starts[indexes])
-            error_slots[indexes] = np.where(is_unknown(first), get_slots(first), -1)
-        is_matched = is_complete & (group_starts < ends) & (error_slots < 0)
+            unknown = mark_unknown(entries)
+            has_error = is_complete & (starts < find_ends(unknown, self._block_size))
+            error_slots[has_error] = right.read_slots(starts[has_error])
+            starts = right.find_ends(unknown, GROUP_SIZE + 1)
+        is_matched = is_complete & (starts < ends)
         matches = np.full(len(slots), -1)
         matches[is_matched] = right.read_slots(ends[is_matched] - 1)
         is_failed = self._find_left_errors(slots) | (error_slots >= 0)
@@ -157,4 +157,11 @@ class AsOfMatchOperator(LocalOperator):
         arrays = relation.read_columns(layout.get_stored_names(names), slots)
         if is_right and relation.has_errors(slots):
             has_error = find_deciding_errors(relation, layout, layout.stored_names, slots)
+            time_errors = [
+                find_error_cells(relation, layout, name, slots) for name in names[self._key_count :]
+            ]
+            has_error &= get_validity(arrays[self._key_count]) | time_errors[0]
+            # A row whose time is not wholly known may precede any left row.
+            is_undated = np.logical_or.reduce(time_errors)
+            arrays[self._key_count] = pc.if_else(is_undated, None, arrays[self._key_count])
         return KeyColumns(arrays[: self._key_count], arrays[self._key_count :], has_error)

@@ -44,7 +44,7 @@ class SortKey(NamedTuple):
 
 
 class KeyColumns(NamedTuple):
-    """The rows that `is_unknown` come before all others of their group."""
+    """The rows that `is_unknown` come before all others of their group, and NULL is their least first key."""
 
     groups: Sequence[pa.Array]
     sort_keys: Sequence[pa.Array]
@@ -117,6 +117,13 @@ def is_unknown(entries: Entries) -> Mask:
     """Return which `entries` are of rows that were `KeyColumns.is_unknown`."""
     flags: np.ndarray = _convert_to_bytes(entries)[:, GROUP_SIZE]
     return flags == _UNKNOWN
+
+
+def mark_unknown(entries: Entries) -> Entries:
+    """Return the entries that the same rows would have if they were `KeyColumns.is_unknown`."""
+    entry_bytes = _convert_to_bytes(entries)
+    entry_bytes[:, GROUP_SIZE] = _UNKNOWN
+    return _convert_to_words(entry_bytes)
 
 
 class SortedRows:
@@ -208,6 +215,6 @@ class SortedRows:
             null_flag = _NULL_FIRST if key.direction.endswith("FIRST") else _NULL_LAST
             entries[:, start] = np.where(is_valid, _VALUE, null_flag)
         if columns.is_unknown is not None:
-            entries[columns.is_unknown, GROUP_SIZE:] = _UNKNOWN
+            entries[columns.is_unknown, GROUP_SIZE] = _UNKNOWN
         entries[:, -_SLOT_SIZE:] = slots.astype(">u4").view(np.uint8).reshape(-1, _SLOT_SIZE)
         return _convert_to_words(entries)
