@@ -43,7 +43,7 @@ REFUSALS = [
     ),
     (TWO_TABLES.format("LEFT JOIN", f"{EQUALITY} AND EXISTS (FROM erp.orders)"), "subquery in ON"),
     (
-        "FROM crm.tiers t FULL JOIN LATERAL (SELECT order_id FROM erp.orders o WHERE o.status = t.tier) ON true",
+        "FROM crm.tiers t FULL JOIN LATERAL (SELECT 1 FROM erp.orders WHERE status = t.tier) ON true",
         "LATERAL",
     ),
     (TWO_TABLES.format("SEMI JOIN", EQUALITY), "SEMI JOIN"),
