@@ -151,6 +151,7 @@ def run_node(
         from crossfeed.cluster.transport.network import Network
         from crossfeed.columnar.arena import set_arena_directory
         from crossfeed.migration import runner as migration
+        from crossfeed.monitoring.compilation import log_compilation_progress
         from crossfeed.sources.rate_limit import share_query_budgets
         from crossfeed.storage.pipeline_guard import PipelineGuard
 
@@ -159,6 +160,7 @@ def run_node(
     process_name = f"capture:{source}:{shard}" if role is Role.CAPTURE else role
     configure_logging(process_name, config.monitoring.log_format)
     logging.getLogger("crossfeed").setLevel(config.monitoring.log_level.upper())
+    log_compilation_progress()
     set_arena_directory(config.local_directory)
     raise_connection_limit()
     threading.excepthook = _exit_on_thread_error
