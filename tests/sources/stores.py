@@ -14,6 +14,7 @@ from crossfeed.testbed.servers import MinioServer, MongoServer, PostgresServer
 from tests.sources.clickhouse import database as clickhouse
 from tests.sources.delta.lake import Lake
 from tests.sources.mongodb import helpers as mongodb
+from tests.sources.mysql import database as mysql
 from tests.sources.postgres import database as postgres
 from tests.sources.valkey import support as valkey
 
@@ -38,6 +39,35 @@ class PostgresStore:
                         "ON CONFLICT (id) DO UPDATE SET amount = excluded.amount, note = excluded.note",
                         [key, *row],
                     )
+
+
+class MySqlStore:
+    flavor, settings = "8.4", None
+
+    def __init__(self, resources, directory):
+        server = mysql.build_server(self.flavor, directory, self.settings)
+        resources.callback(server.discard)
+        server.start()
+        self._database = mysql.Database(server)
+        self._database.execute("CREATE TABLE items (id bigint PRIMARY KEY, amount bigint, note text)")
+        self.source = self._database.create_source(compare_text_by_bytes=True)
+
+    def commit(self, writes):
+        self._database.execute("BEGIN")
+        for key, row in writes.items():
+            if row is None:
+                self._database.query("DELETE FROM items WHERE id = %s", [key])
+            else:
+                self._database.query("REPLACE INTO items VALUES (%s, %s, %s)", [key, *row])
+        self._database.execute("COMMIT")
+
+
+class NewestMySqlStore(MySqlStore):
+    flavor, settings = "9", mysql.GTID_SETTINGS
+
+
+class MariaDbStore(MySqlStore):
+    flavor = "mariadb"
 
 
 class MongoStore:
@@ -125,6 +155,9 @@ class ClickHouseStore:
 
 STORES = {
     "postgres": PostgresStore,
+    "mysql": MySqlStore,
+    "mysql-newest": NewestMySqlStore,
+    "mariadb": MariaDbStore,
     "mongodb": MongoStore,
     "valkey": ValkeyStore,
     "delta": DeltaStore,

@@ -84,6 +84,21 @@ class PostgresConfig(BaseSourceConfig):
     tables: dict[str, PostgresTableConfig] = {}
 
 
+class MySqlConfig(BaseSourceConfig):
+    """A MySQL or MariaDB source.
+
+    Attributes:
+        compare_text_by_bytes: Has views ignore the collations of text columns. That allows every comparison
+            and search, and saves a stage in joins on text. It is off because `'a' = 'A'` then differs from
+            the source. Turn it on if a collation is refused
+            (journal/decisions/mysql/types-and-collations.md).
+    """
+
+    type: Literal["mysql"]
+    compare_text_by_bytes: bool = False
+    tables: dict[str, TableConfig] = {}
+
+
 class MongoColumnConfig(Section):
     """A document field. `path` is dotted, and defaults to the column's name."""
 
@@ -153,5 +168,6 @@ class ClickHouseConfig(BaseSourceConfig):
 
 
 SourceConfig = Annotated[
-    PostgresConfig | MongoConfig | ValkeyConfig | DeltaConfig | ClickHouseConfig, Field(discriminator="type")
+    PostgresConfig | MySqlConfig | MongoConfig | ValkeyConfig | DeltaConfig | ClickHouseConfig,
+    Field(discriminator="type"),
 ]

@@ -18,6 +18,7 @@ CACHE_DIRECTORY_VARIABLE = "CROSSFEED_CACHE_DIR"
 # Executable name prefixes -> (conda-forge package, default version).
 _PACKAGES = {
     ("postgres", "pg", "psql", "initdb"): ("postgresql", "18"),
+    ("mysqld",): ("mysql-server", "8.4"),
     ("mongo",): ("mongodb", "8"),
     ("valkey",): ("valkey-server", "9"),
     ("redis",): ("redis-server", "8"),

@@ -12,6 +12,7 @@ from crossfeed.sources.rate_limit import get_rate_limiter
 # Imported on use, so that a process loads only the drivers that it needs.
 _CONNECTOR_CLASSES = {
     "postgres": "crossfeed.sources.postgres.source:PostgresSource",
+    "mysql": "crossfeed.sources.mysql.source:MySqlSource",
     "mongodb": "crossfeed.sources.mongodb.source:MongoSource",
     "valkey": "crossfeed.sources.valkey.source:ValkeySource",
     "delta": "crossfeed.sources.delta.source:DeltaSource",

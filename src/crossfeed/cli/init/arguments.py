@@ -10,6 +10,7 @@ from crossfeed.model.errors import ConfigError
 
 _SOURCE_TYPES = {
     **dict.fromkeys(("postgresql", "postgres"), "postgres"),
+    **dict.fromkeys(("mysql", "mariadb"), "mysql"),
     **dict.fromkeys(("mongodb", "mongodb+srv"), "mongodb"),
     **dict.fromkeys(("valkey", "valkeys", "redis", "rediss"), "valkey"),
     **dict.fromkeys(("clickhouse", "http", "https"), "clickhouse"),
@@ -51,8 +52,8 @@ def parse_arguments(arguments: Sequence[str]) -> list[SourceArgument]:
         elif (source_type := _SOURCE_TYPES.get(url.partition("://")[0], "")) == "" or "://" not in url:
             raise ConfigError(
                 f"{label} is neither a source's URL nor an existing directory",
-                "Use postgresql://, mongodb://, valkey://, redis://, http:// (ClickHouse), or s3:// or a "
-                "directory that contains Delta tables.",
+                "Use postgresql://, mysql://, mongodb://, valkey://, redis://, http:// (ClickHouse), or "
+                "s3:// or a directory that contains Delta tables.",
             )
         source = sources.setdefault(
             (name or source_type).lower(), SourceArgument(name or source_type, source_type)

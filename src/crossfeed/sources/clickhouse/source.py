@@ -8,20 +8,6 @@ from crossfeed.model.errors import ConfigError, ProblemList
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import Column, TableDescription, TableProfile, TableSchema
 from crossfeed.sources.base import Source
-from crossfeed.sources.clickhouse.discovery import discover_tables
-from crossfeed.sources.discovery import DiscoveredTable
-from crossfeed.sources.identity import SourceIdentity
-from crossfeed.sources.session import SessionRequest, SourceSession
-from crossfeed.sources.warehouse import resolve_primary_key
-
-try:
-    import clickhouse_connect  # noqa: F401
-except ImportError:
-    raise ConfigError(
-        'A source has type = "clickhouse", but the package clickhouse-connect is not installed',
-        "In Crossfeed's directory, run: pip install '.[clickhouse]'",
-    ) from None
-
 from crossfeed.sources.clickhouse.alignment import (
     MARKER_GRANT_HINT,
     MARKER_GRANT_QUERY,
@@ -36,8 +22,13 @@ from crossfeed.sources.clickhouse.catalog import (
 )
 from crossfeed.sources.clickhouse.checksums import LiveChecksums
 from crossfeed.sources.clickhouse.client import Client
+from crossfeed.sources.clickhouse.discovery import discover_tables
 from crossfeed.sources.clickhouse.queries import TableQueries
 from crossfeed.sources.clickhouse.session import ClickHouseSession
+from crossfeed.sources.discovery import DiscoveredTable
+from crossfeed.sources.identity import SourceIdentity
+from crossfeed.sources.session import SessionRequest, SourceSession
+from crossfeed.sources.warehouse import resolve_primary_key
 
 
 class ClickHouseSource(Source[ClickHouseConfig]):

@@ -1,0 +1,83 @@
+"""The readings of the catalog that give tables their layouts. `table_log` has the argument."""
+
+import math
+import time
+
+from crossfeed.model.errors import ConfigError, TableLockedError
+from crossfeed.sources.mysql.catalog import TableLayout, check_layout, fetch_layout, lock_definition
+from crossfeed.sources.mysql.connection import ConnectionPool
+from crossfeed.sources.mysql.log.statements import ADDED_COLUMN
+from crossfeed.sources.mysql.log.table_log import TableLog
+from crossfeed.sources.mysql.server import check_settings, fetch_head
+
+_RETRY_INTERVAL = 2.0
+_SETTINGS_INTERVAL = 10.0
+
+
+class LayoutLoader:
+    """Reads the layout of each table that needs one, and gives it to `log` at the head of that reading."""
+
+    def __init__(self, pool: ConnectionPool, log: TableLog) -> None:
+        self._pool, self._log = pool, log
+        self._readings: dict[str, tuple[int, TableLayout]] = {}
+        self._failed_at: dict[str, float] = {}
+        self._settings_checked_at = -math.inf
+        self._settings_problem = ""
+
+    @property
+    def next_offset(self) -> int | None:
+        return min((offset for offset, _ in self._readings.values()), default=None)
+
+    def read_first_layouts(self) -> int:
+        """Read those of new tables and new columns. Return the offset from which they are all in use."""
+        self._check_settings()
+        for name, table in self._log.tables.items():
+            if layout := self._log.layouts.get(name):
+                known_names = [n for n in table.value_names if layout.columns.get(n) != ADDED_COLUMN]
+                try:
+                    check_layout(self._pool.context, layout, table.select_columns(known_names))
+                except ConfigError as error:
+                    self._log.remove_layout(name, str(error))
+                else:
+                    if known_names == table.value_names:
+                        continue
+            self._read_layout(name)
+        return max((offset for offset, _ in self._readings.values()), default=0)
+
+    def update_layouts(self, offset: int) -> None:
+        """`offset` is the log's last boundary. The reader must not have passed one at `next_offset`."""
+        self._check_settings()
+        for name in self._log.problems.keys() - self._readings.keys():
+            if time.monotonic() - self._failed_at.get(name, -math.inf) > _RETRY_INTERVAL:
+                self._read_layout(name)
+        for name, (head_offset, layout) in list(self._readings.items()):
+            if head_offset <= offset:
+                self._log.set_layout(name, layout)
+                del self._readings[name]
+
+    def _check_settings(self) -> None:
+        """The new connection also shows whether the URL still leads to this server."""
+        is_first_check = self._settings_checked_at == -math.inf
+        interval = _RETRY_INTERVAL if self._settings_problem else _SETTINGS_INTERVAL
+        if time.monotonic() - self._settings_checked_at < interval:
+            return
+        with self._pool.acquire(is_new=not is_first_check) as connection:
+            try:
+                self._settings, self._settings_problem = check_settings(connection), ""
+            except ConfigError as error:
+                self._settings_problem, self._readings = str(error), {}
+                for name in self._log.tables:
+                    self._log.remove_layout(name, self._settings_problem)
+        self._settings_checked_at = time.monotonic()
+
+    def _read_layout(self, name: str) -> None:
+        if self._settings_problem:
+            return
+        try:
+            with self._pool.acquire() as connection, lock_definition(connection, name):
+                layout = fetch_layout(connection, name, self._settings)
+                check_layout(self._pool.context, layout, self._log.tables[name])
+                self._readings[name] = (fetch_head(connection).offset, layout)
+        except (ConfigError, TableLockedError) as error:
+            self._failed_at[name] = time.monotonic()
+            self._log.remove_layout(name, str(error))
