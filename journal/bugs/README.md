@@ -336,6 +336,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [STOP-37: a closed session left files, and TLS without its last message](serving/session-cleanup.md)
 - [ANS-11: two time zone databases](serving/time-zone-rules.md)
 - [ANS-13: top rows omitted ties at zero](serving/top-rows-signed-zero.md)
+- [The typed planner added and removed errors, and a cast returned other digits](serving/typed-plan-errors.md)
 - [`stddev` of huge integers overflowed](serving/variance-of-huge-integers.md)
 - [An aggregate evaluated `random()` several times for each row](serving/volatile-aggregate-inputs.md)
 - [wait_for blocked after the gateway's clock stepped forward](serving/wait-for-after-a-clock-step.md)

@@ -25,6 +25,7 @@ Each has the problem, the options, their figures and the choice.
 - [Takeovers, catch-up and restarts](cluster/takeovers.md)
 - [The fixed cost of a version](cluster/versions.md)
 - [Building a view from other views' mirrors](cluster/view-rebuild.md) *(superseded in part)*
+- [Zones, the handover at SIGTERM, and mixed releases](cluster/zones-and-handover.md)
 
 ## engine
 
@@ -52,6 +53,11 @@ Each has the problem, the options, their figures and the choice.
 - [MongoDB: lookups and predicates over loosely typed fields](mongodb/lookups.md)
 - [MongoDB: positions, heartbeat and log identity](mongodb/positions.md)
 - [MongoDB: sharded clusters](mongodb/sharded-clusters.md)
+
+## mysql
+
+- [MySQL: layouts that hold from a known position, and repair for the rest](mysql/binlog-connector.md)
+- [MySQL: types and collations](mysql/types-and-collations.md)
 
 ## operations
 

@@ -42,7 +42,9 @@ def test_failover_continues_only_if_nothing_captured_is_lost(databases):
     primary.execute("CREATE TABLE items (id int PRIMARY KEY, amount int)", "INSERT INTO items VALUES (1, 1)")
     with primary.open_replica("items") as replica:
         replica.backfill()
-        primary.execute("INSERT INTO items VALUES (2, 2)", "TRUNCATE items", "INSERT INTO items VALUES (3, 3)")
+        primary.execute(
+            "INSERT INTO items VALUES (2, 2)", "TRUNCATE items", "INSERT INTO items VALUES (3, 3)"
+        )
         primary.assert_matches(replica)
         wait_for_standby(primary, standby)
         for generation, database in enumerate([standby, primary], 2):  # Nothing is new on either.
@@ -60,7 +62,9 @@ def test_failover_continues_only_if_nothing_captured_is_lost(databases):
         replica.source = standby.source
         with pytest.raises(TransientError, match="read-only replica"):
             replica.reopen()
-        standby.execute("SET GLOBAL read_only = OFF", *(f"INSERT INTO items (id) VALUES ({n})" for n in (5, 6)))
+        standby.execute(
+            "SET GLOBAL read_only = OFF", *(f"INSERT INTO items (id) VALUES ({n})" for n in (5, 6))
+        )
         with pytest.raises(LogGapError):
             replica.reopen()
 

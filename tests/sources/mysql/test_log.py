@@ -55,7 +55,8 @@ def test_large_transaction_is_split_into_batches_without_a_checkpoint(database, 
         "ALTER TABLE items ADD COLUMN added int DEFAULT 5 FIRST, ADD `b` int AFTER id, DROP unread",
         "ALTER TABLE items ADD INDEX (amount), ALTER amount SET DEFAULT 4, ALGORITHM = COPY",
         "CREATE INDEX by_amount ON items (amount); DROP INDEX by_amount ON items",
-        "CREATE TABLE copied AS SELECT * FROM items; ALTER TABLE copied ADD FOREIGN KEY (id) REFERENCES items (id)",
+        "CREATE TABLE copied AS SELECT * FROM items; ALTER TABLE copied ADD FOREIGN KEY (id) REFERENCES "
+        "items (id)",
         "CREATE DATABASE {name}_b; CREATE TABLE {name}_b.items LIKE items; DROP TABLE {name}_b.items",
         "OPTIMIZE TABLE items; ANALYZE TABLE items; CREATE VIEW v AS SELECT * FROM items",
     ],
@@ -98,7 +99,9 @@ def test_other_change_is_a_gap_in_its_table_only(database, replica, statement):
 
 def test_rows_that_were_logged_and_rolled_back_are_a_gap(database, replica):
     database.execute("CREATE TABLE plain (id int) ENGINE MyISAM", "BEGIN", "UPDATE items SET amount = 9")
-    database.execute("SAVEPOINT a", "DELETE FROM items", "INSERT INTO plain VALUES (1)", "ROLLBACK TO a", "COMMIT")
+    database.execute(
+        "SAVEPOINT a", "DELETE FROM items", "INSERT INTO plain VALUES (1)", "ROLLBACK TO a", "COMMIT"
+    )
     if database.is_mariadb:
         assert set(read_events(replica)[0]) == {"items"}
     else:  # MySQL removes them from the log.
@@ -137,7 +140,9 @@ def test_added_column_is_captured_from_the_first_checkpoint(database, replica):
 def test_xa_transaction_counts_at_its_commit_also_across_sessions(database, replica):
     branches = [Database(database.server, database.name) for _ in range(3)]
     for key, branch in enumerate(branches):
-        branch.execute(f"XA START 'é{key}', 'b', 7", f"INSERT INTO others VALUES ({key}, 1)", f"XA END 'é{key}', 'b', 7")
+        branch.execute(
+            f"XA START 'é{key}', 'b', 7", f"INSERT INTO others VALUES ({key}, 1)", f"XA END 'é{key}', 'b', 7"
+        )
     branches[0].execute("XA PREPARE 'é0', 'b', 7")
     branches[1].execute("XA PREPARE 'é1', 'b', 7")
     branches[2].execute("XA COMMIT 'é2', 'b', 7 ONE PHASE")
@@ -232,7 +237,9 @@ def test_purged_log_is_a_gap(database, replica):
 
 def test_reset_log_that_has_grown_as_long_is_a_gap(database):
     def reset_log(key):
-        for (process_id,) in database.query("SELECT id FROM information_schema.processlist WHERE command LIKE 'Binlog%%'", []):
+        for (process_id,) in database.query(
+            "SELECT id FROM information_schema.processlist WHERE command LIKE 'Binlog%%'", []
+        ):
             database.execute(f"KILL {process_id}")
         time.sleep(0.2)
         database.execute("RESET MASTER" if database.is_mariadb else "RESET BINARY LOGS AND GTIDS")
@@ -265,7 +272,10 @@ def test_reset_log_that_has_grown_as_long_is_a_gap(database):
 def test_chunks_cover_each_key_once(database, key, values):
     database.execute(f"CREATE TABLE items ({key}, part int, PRIMARY KEY (id, part))")
     numbers = " UNION ALL ".join(f"SELECT {number} AS n" for number in range(60))
-    database.execute(f"INSERT INTO items SELECT {values}, n * 2 + m FROM ({numbers}) AS a, (SELECT 0 AS m UNION SELECT 1) AS b")
+    database.execute(
+        f"INSERT INTO items SELECT {values}, n * 2 + m FROM ({numbers}) AS a, (SELECT 0 AS m UNION SELECT 1) "
+        "AS b"
+    )
     with database.open_replica("items", chunk_row_count=7) as replica:
         chunks = []
         replica.backfill(after_chunk=lambda: chunks.append(None))

@@ -46,8 +46,15 @@ def test_setting_is_refused_and_holds_the_tables_until_its_fix(database, name, v
     [
         ("(id int, UNIQUE (id))", "no primary key"),
         ("(id int PRIMARY KEY) ENGINE MyISAM", "InnoDB"),
-        ("(id int PRIMARY KEY, `a``,b` int, FOREIGN KEY (`a``,b`) REFERENCES parents (id) ON UPDATE CASCADE)", "UPDATE"),
-        ("(id int PRIMARY KEY, p int, FOREIGN KEY (p) REFERENCES parents (id) ON DELETE SET NULL)", "SET NULL"),
+        (
+            "(id int PRIMARY KEY, `a``,b` int, FOREIGN KEY (`a``,b`) REFERENCES parents (id) ON UPDATE "
+            "CASCADE)",
+            "UPDATE",
+        ),
+        (
+            "(id int PRIMARY KEY, p int, FOREIGN KEY (p) REFERENCES parents (id) ON DELETE SET NULL)",
+            "SET NULL",
+        ),
     ],
 )
 def test_table_is_refused(database, definition, cause):
@@ -66,7 +73,9 @@ def test_unique_index_serves_as_the_key(database):
         assert "no primary key" in read_events(replica)[1]["items"]
 
 
-@pytest.mark.parametrize("url", ["mysql://user:secret@127.0.0.1", "mysql://user:sec/ret@127.0.0.1/db?x=secret"])
+@pytest.mark.parametrize(
+    "url", ["mysql://user:secret@127.0.0.1", "mysql://user:sec/ret@127.0.0.1/db?x=secret"]
+)
 def test_malformed_url_is_not_quoted(database, url):
     with pytest.raises(ConfigError) as error:
         database.create_source(url).describe_table(["items"])

@@ -12,20 +12,24 @@ VIEW = """
 sql = '''SELECT o.id, o.amount, c.rate FROM erp.orders o JOIN erp.currencies c ON c.code = o.currency
          WHERE o.status = 'PAID' '''
 """
-QUERY = "SELECT o.id, o.amount, c.rate FROM orders o JOIN currencies c ON c.code = o.currency WHERE o.status = 'PAID'"
+QUERY = """SELECT o.id, o.amount, c.rate FROM orders o JOIN currencies c ON c.code = o.currency
+           WHERE o.status = 'PAID' """
 
 
 def test_view_stays_exact(tmp_path):
     with build_server("8.4", tmp_path / "server") as server:
         database = Database(server)
         database.execute(
-            "CREATE TABLE orders (id int PRIMARY KEY, amount int, currency char(3), status enum('new', 'paid'))",
+            "CREATE TABLE orders (id int PRIMARY KEY, amount int, currency char(3), status enum('new', "
+            "'paid'))",
             "CREATE TABLE currencies (code varchar(3) PRIMARY KEY, rate decimal(8,4))",
             "INSERT INTO currencies VALUES ('EUR', 1.1), ('usd', 1)",
             "INSERT INTO orders VALUES (1, 10, 'eur', 'paid'), (2, 20, 'USD', 'new'), (3, 30, 'ÉUR', 'paid')",
         )
         path = tmp_path / "crossfeed.toml"
-        subprocess.run([sys.executable, "-m", "crossfeed", "init", f"erp={database.url}", "--output", path], check=True)
+        subprocess.run(
+            [sys.executable, "-m", "crossfeed", "init", f"erp={database.url}", "--output", path], check=True
+        )
         path.write_text(path.read_text() + VIEW)
         with ObservedPipeline(path, worker_count=1) as pipeline:
 
@@ -40,7 +44,9 @@ def test_view_stays_exact(tmp_path):
             assert len(pipeline.query("SELECT * FROM totals")) == 3
             database.execute("ALTER TABLE orders MODIFY note int", "UPDATE orders SET amount = amount + 1")
             wait_until_exact()
-            database.execute("ALTER TABLE orders MODIFY amount bigint", "UPDATE orders SET amount = 1 << 40 LIMIT 1")
+            database.execute(
+                "ALTER TABLE orders MODIFY amount bigint", "UPDATE orders SET amount = 1 << 40 LIMIT 1"
+            )
             wait_until_exact()
             pipeline.stop()
             database.execute("DELETE FROM orders WHERE id = 2", "FLUSH BINARY LOGS")

@@ -87,7 +87,11 @@ class CatalogOwner:
                     catalog = replace_damaged_builds(get_views(), damaged_builds)
                     await asyncio.to_thread(self._record.write, catalog)
                     await handle_change()
-            blocked_shards = [key for key, item in builds.membership.captures.items() if item.is_blocked]
+            blocked_shards = [
+                key
+                for key, item in builds.membership.captures.items()
+                if item.is_blocked or item.record.table_errors
+            ]
             inputs = (request_revision, self._watcher.file_config)
             is_due = inputs != tried_inputs or time.monotonic() >= retry_at
             needs_plans = self._lacks_builds() or find_outgrown_builds(get_views())

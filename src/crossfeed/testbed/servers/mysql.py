@@ -82,4 +82,6 @@ class MariaDbServer(MySqlServer):
 def _find_program(name: str) -> str:
     if path := shutil.which(name, path=f"{os.environ.get('PATH', os.defpath)}:/usr/sbin"):
         return path
-    raise CrossfeedError(f"{name} is not installed.", "On Debian, install mariadb-server-core and mariadb-client-core.")
+    raise CrossfeedError(
+        f"{name} is not installed.", "On Debian, install mariadb-server-core and mariadb-client-core."
+    )
