@@ -113,7 +113,7 @@ class Cluster:
 
         async def load_replica(worker: Connection, replica_id: messages.ReplicaId) -> None:
             await worker.request(messages.ReleaseReplica(replica_id), messages.Done)
-            request = messages.SynchronizeReplica(replica_id, self._plan, self.manifest.head)
+            request = messages.SynchronizeReplica(replica_id, (self._plan,), self.manifest.head)
             await worker.request(request, messages.Done)
 
         await asyncio.gather(*map(load_replica, self._workers.values(), self._replica_ids))

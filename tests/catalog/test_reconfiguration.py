@@ -6,7 +6,8 @@ import pyarrow as pa
 import pytest
 from deltalake import write_deltalake
 
-from crossfeed.catalog.reconciliation import find_reconfigured_mirrors, plan_build
+from crossfeed.catalog.digests import find_reconfigured_mirrors
+from crossfeed.catalog.reconciliation import plan_build
 from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.config.pipeline import Config
 from crossfeed.storage.records import ShardId

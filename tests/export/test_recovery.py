@@ -156,9 +156,9 @@ def test_failing_export_releases_its_pin(storage, export, exporter):
 def test_pin_of_an_absent_exporter_counts_for_a_limited_time(storage, view, export):
     TableExporter(storage, "view", export, 1, clock=lambda: 1000).export_latest_version()
     config = Config.model_construct(views={"view": ViewConfig(sql="FROM erp.orders", export=export)})
-    assert read_export_pins(storage.metadata, config, build=1, now=4629) == [1]
-    assert read_export_pins(storage.metadata, config, build=1, now=4630) == []
-    assert read_export_pins(storage.metadata, Config.model_construct(views={}), build=1, now=1000) == []
+    assert read_export_pins(storage.metadata, config, builds=[1], now=4629) == [1]
+    assert read_export_pins(storage.metadata, config, builds=[1], now=4630) == []
+    assert read_export_pins(storage.metadata, Config.model_construct(views={}), builds=[1], now=1000) == []
 
 
 @pytest.mark.parametrize(("absence_count", "has_layers"), [(1, True), (1, False), (4, True)])

@@ -4,7 +4,11 @@ The build is frozen, and a copy of its definition succeeds it. The successor's m
 frozen ones, which no log continues. So repair compares every one with its source before the successor is
 published, and all other relations are computed anew. No stored row is trusted, and only those that differ
 are fetched. A build that has never been published just starts again, under a new number.
+
+The builds of a shared group have one manifest, so all are frozen, and the next reconciliation succeeds them.
 """
+
+import dataclasses
 
 from msgspec.structs import replace
 
@@ -31,8 +35,10 @@ def is_frozen_as_damaged(definition: ViewDefinition) -> bool:
 
 def list_dependent_builds(views: ViewSnapshot, definition: ViewDefinition) -> set[int]:
     """Return the build of `definition`, its successors, and the unpublished builds that copy from those."""
-    later = [item for item in views.catalog.definitions if item.build > definition.build]
-    builds = {definition.build} | {item.build for item in later if item.name == definition.name}
+    later = [item for item in views.catalog.list_builds() if item.build > definition.build]
+    builds = {definition.build, *definition.mirror_sets} | {
+        item.build for item in later if item.name == definition.name
+    }
     return builds | {
         item.build
         for item in later
@@ -52,6 +58,8 @@ def replace_damaged_builds(views: ViewSnapshot, damaged_builds: set[int]) -> Cat
             # A build may have been added since the report, as at the start of a stopped pipeline.
             dependent_builds = list_dependent_builds(views, item)
             damaged_builds = damaged_builds | {b for b in dependent_builds if not views.is_published(b)}
+    views = _freeze_shared_groups(views, damaged_builds)
+    damaged_builds = damaged_builds - {item.build for item in views.catalog.definitions if item.shared_group}
     definitions, next_build = list(views.catalog.definitions), views.catalog.next_build
     newest_builds = {item.name: item.build for item in definitions if not item.is_removed}
     restarted_builds = set()
@@ -59,7 +67,7 @@ def replace_damaged_builds(views: ViewSnapshot, damaged_builds: set[int]) -> Cat
         d.name for d in definitions if d.build in damaged_builds and views.is_published(d.build)
     }
     for index, item in enumerate(views.catalog.definitions):
-        if item.build not in damaged_builds or item.build not in views.records:
+        if item.build not in damaged_builds:
             continue
         if not views.is_published(item.build):
             # Another view's mirror may have the same wrong rows, and only a frozen one is compared.
@@ -79,6 +87,16 @@ def replace_damaged_builds(views: ViewSnapshot, damaged_builds: set[int]) -> Cat
             next_build += 1
     kept = tuple(item for item in definitions if item.build not in restarted_builds)
     return replace(views.catalog, definitions=kept, next_build=next_build)
+
+
+def _freeze_shared_groups(views: ViewSnapshot, damaged_builds: set[int]) -> ViewSnapshot:
+    builds = views.catalog.list_builds()
+    groups = {item.shared_group for item in builds if item.build in damaged_builds and item.shared_group}
+    for index, item in enumerate(builds):
+        if item.shared_group in groups:
+            names = frozenset(mirror.name for mirror in item.plan.mirrors)
+            builds[index] = replace(item, invalid_mirrors=names, freeze_cause=_FREEZE_CAUSE)
+    return dataclasses.replace(views, catalog=views.catalog.replace_builds(builds)) if groups else views
 
 
 def _define_successor(definition: ViewDefinition, record: ViewRecord, build: int) -> ViewDefinition:

@@ -26,7 +26,10 @@ _TypeChanges = dict[SourceType | None, set[SourceType | None]]
 
 def find_retyped_mirrors(plan: Plan, schemas: Mapping[str, TableSchema]) -> Iterator[tuple[Mirror, str]]:
     """Yield each mirror, with the cause, whose actual table in `schemas` the plan cannot be updated to."""
-    changes, output_types = _collect_changes(plan, schemas), {column.source_type for column in plan.columns}
+    changes, output_types = (
+        _collect_changes(plan, schemas),
+        {column.source_type for column in plan.columns},
+    )
     for mirror in plan.mirrors:
         for old, new in zip(mirror.table.columns, update_columns(mirror, schemas), strict=True):
             is_ambiguous = old.source_type in output_types and len(changes[old.source_type]) > 1

@@ -222,14 +222,14 @@ def _drop_views(config: Config, storage: PipelineStorage, view_name: str | None)
             request = DefinitionRequest(replace(applied.definitions, views=views), "`crossfeed drop`")
             applied = accept_request(applied, request)
         reloaded = (view_name,) if view_name and not is_permanent else ()
-        return replace(
-            catalog, definitions=kept, applied=applied, reloaded_views=catalog.reloaded_views + reloaded
-        )
+        imported = {build for item in kept for build in item.imports.values()}
+        catalog = catalog.replace_builds([*kept, *(m for m in catalog.shared_mirrors if m.build in imported)])
+        return replace(catalog, applied=applied, reloaded_views=catalog.reloaded_views + reloaded)
 
     OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, remove_definitions)
     views = read_view_snapshot(storage.metadata)
-    for build in views.records.keys() - {item.build for item in views.catalog.definitions}:
-        _delete_record(storage, get_view_key(build))
+    for group in views.groups.keys() - views.catalog.collect_groups().keys():
+        _delete_record(storage, get_view_key(group))
 
 
 def _delete_record(storage: PipelineStorage, key: str) -> None:

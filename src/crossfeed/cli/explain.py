@@ -3,14 +3,9 @@
 import textwrap
 from contextlib import suppress
 
-from crossfeed.catalog.reconciliation import (
-    add_origin_builds,
-    choose_origins,
-    compute_sql_digest,
-    estimate_build,
-    find_reconfigured_mirrors,
-    plan_build,
-)
+from crossfeed.catalog.digests import compute_sql_digest, find_reconfigured_mirrors
+from crossfeed.catalog.origins import add_origin_builds, choose_origins
+from crossfeed.catalog.reconciliation import estimate_build, plan_build
 from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.cli.explain_access import format_access_paths, format_egress
 from crossfeed.cli.status import fetch_status
@@ -48,7 +43,7 @@ def describe_origin(definition: ViewDefinition, catalog: Catalog) -> str:
 def select_view_names(config: Config, view_name: str | None) -> list[str]:
     """Return the configured spelling of `view_name`, or all views if it is None."""
     if view_name is None:
-        return list(config.views)
+        return list(config.served_views)
     if (name := match_name(view_name, config.views)) is None:
         raise ConfigError(f"there is no view named {view_name!r}", f"Use one of: {', '.join(config.views)}.")
     return [name]
@@ -64,19 +59,21 @@ def format_view_plans(config: Config, view_name: str | None) -> str:
     sources = SourceCatalog(config, storage.pipeline_id if storage else create_pipeline_id())
     definitions = {name: resolve_definition(config, name, catalog, sources) for name in names}
     added = [
-        estimate_build(config, add_origin_builds(config, item, catalog.definitions, stored), sources)
+        estimate_build(config, add_origin_builds(config, item, catalog.list_builds(), stored), sources)
         for item in definitions.values()
         if item not in catalog.definitions
     ]
-    for name in config.views.keys() - names if added else ():  # Views that start together share their scans.
+    for name in (
+        config.served_views.keys() - names if added else ()
+    ):  # Views that start together share their scans.
         with suppress(CrossfeedError):
             if (item := resolve_definition(config, name, catalog, sources)) not in catalog.definitions:
                 added.append(
                     estimate_build(
-                        config, add_origin_builds(config, item, catalog.definitions, stored), sources
+                        config, add_origin_builds(config, item, catalog.list_builds(), stored), sources
                     )
                 )
-    definitions |= {item.name: item for item in choose_origins(config, added, catalog.definitions, stored)}
+    definitions |= {item.name: item for item in choose_origins(config, added, catalog.list_builds(), stored)}
     reports = {view.build: view.access for view in status.views} if status else {}
     sections = []
     for item in map(definitions.__getitem__, names):

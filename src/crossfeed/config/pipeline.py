@@ -152,7 +152,20 @@ class ClusterConfig(Section):
 
 
 class ViewConfig(Section):
+    """A view.
+
+    Attributes:
+        group: The views with this name share one dataflow, their mirrors and their positions.
+        served: If false, only other views read it, and it is not stored.
+        align: Every source is read only as far as the slowest one is complete.
+    """
+
     sql: str
+    group: Annotated[str, StringConstraints(min_length=1, max_length=200)] | None = None
+    served: bool = True
+    # Alignment bounds the skew between sources. It is off because the slowest source then sets the lag.
+    # Turn it on if a view compares sources (journal/decisions/cluster/groups.md).
+    align: bool = False
     # An export lets Spark, Trino or Polars read the view without a gateway. It is off because it stores the
     # view a second time. Turn it on for scans that are too large for gateways
     # (journal/decisions/export/delta-export.md).
@@ -193,6 +206,28 @@ class Config(Section):
                     f"gateway.users.{user_name}.views names {min(unknown)!r}, which is not a view"
                 )
         return self
+
+    @model_validator(mode="after")
+    def check_groups(self) -> Self:
+        first_names: dict[str, str] = {}
+        for name, view in self.views.items():
+            if not view.served and (view.export or view.align):
+                raise ValueError(f"views.{name} has served = false, so it can have neither export nor align")
+            if view.served and view.group:
+                first_name = first_names.setdefault(view.group, name)
+                if self.views[first_name].align != view.align:
+                    raise ValueError(
+                        f"views.{first_name} and views.{name} share the positions of group {view.group!r}, "
+                        "so align must be equal in both"
+                    )
+        if not self.served_views:
+            raise ValueError("every view has served = false")
+        return self
+
+    @property
+    def served_views(self) -> dict[str, ViewConfig]:
+        """The views that get builds."""
+        return {name: view for name, view in self.views.items() if view.served}
 
     @property
     def view_sql(self) -> dict[str, str]:

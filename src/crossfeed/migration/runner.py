@@ -91,6 +91,8 @@ def _run_next_step(
         finally:
             lease.abandon()
         next_index = index + 1
+    elif record.format_version > 1:
+        next_index = len(steps)  # Format 3 reads the records of format 2, and replaces each when it commits.
     record = msgspec.structs.replace(
         record,
         format_version=FORMAT_VERSION,

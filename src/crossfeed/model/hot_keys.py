@@ -45,3 +45,13 @@ def advance_hot_keys(
         after = {key_hash: keys[key_hash] for key_hash in sorted(keys.keys() - cold)}
         results[name] = HotKeys(hot_keys.get(name, NO_HOT_KEYS).after, after)
     return {name: item for name, item in results.items() if item != NO_HOT_KEYS}
+
+
+def cool_hot_keys(hot_keys: Mapping[str, HotKeys], hashes: Mapping[str, set[int]]) -> dict[str, HotKeys]:
+    """Return `hot_keys` for a step that ends the spreading of `hashes`, which are by relation name."""
+    return {
+        name: HotKeys(
+            keys.before, {h: item for h, item in keys.after.items() if h not in hashes.get(name, ())}
+        )
+        for name, keys in hot_keys.items()
+    }

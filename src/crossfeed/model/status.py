@@ -76,6 +76,7 @@ class ViewStatus(msgspec.Struct, frozen=True):
         message: The backfill's progress, or the error that has stopped the view.
         errors: Those of the newest version, which may be unpublished.
         unserved_sources: The sources of a published version, while this node serves none.
+        group_name: Empty if the view runs alone.
     """
 
     name: str
@@ -85,3 +86,4 @@ class ViewStatus(msgspec.Struct, frozen=True):
     snapshot_id: SnapshotId | None = None
     errors: ViewErrors = NO_ERRORS
     unserved_sources: tuple[str, ...] = ()
+    group_name: str = ""

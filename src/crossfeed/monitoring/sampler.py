@@ -23,7 +23,7 @@ from crossfeed.monitoring.report import (
 )
 from crossfeed.monitoring.served_versions import ServedVersions
 from crossfeed.storage.export_record import ExportRecord
-from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
+from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord, list_shards
 
 _RATE_WINDOW_SECONDS = 10.0
 _BACKFILL_WINDOW_SECONDS = 120.0
@@ -115,9 +115,10 @@ class StatusSampler:
     ) -> BackfillProgress:
         """Count the reading and the joining of each chunk as equal units of work."""
         backfills = [
-            captures[key].record.find_backfill(definition.build, table.name) if key in captures else None
-            for key, tables in definition.get_tables_by_shard().items()
-            for table in tables
+            captures[key].record.find_backfill(build, mirror.table.name) if key in captures else None
+            for mirror in definition.plan.mirrors
+            for build in [definition.imports.get(mirror.name, definition.build)]
+            for key in list_shards(mirror)
         ]
         started = [item for item in backfills if item]
         row_count = sum(item.row_count for item in started)

@@ -12,7 +12,14 @@ from typing import Any
 from crossfeed.cluster.configuration.reload import ConfigWatcher
 from crossfeed.cluster.runtime.node import CoordinatorLink, Node, retry_transient_errors
 from crossfeed.cluster.transport.connection import Connection
-from crossfeed.cluster.transport.messages import GatewayReport, HeadRead, Message, ReadHead, ViewReport
+from crossfeed.cluster.transport.messages import (
+    GatewayReport,
+    GroupReport,
+    HeadRead,
+    Message,
+    ReadHead,
+    ViewReport,
+)
 from crossfeed.cluster.transport.network import Network, describe_bind_error
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.serving.context import SnapshotConfirmation
@@ -173,8 +180,9 @@ def _serve_views(
     node: Node, watcher: ConfigWatcher, pool: ReaderPool, store: ViewStore, source: _ViewSource
 ) -> Awaitable[object]:
     async def handle_message(connection: Connection, message: Message, payload: bytes) -> None:
-        assert isinstance(message, ViewReport)
-        source.receive_report(message)
+        assert isinstance(message, ViewReport | GroupReport)
+        for report in message.reports if isinstance(message, GroupReport) else [message]:
+            source.receive_report(report)
 
     def handle_reader_message(reader: ReaderProcess, message: Any) -> Awaitable[Any] | None:
         match message:

@@ -1,6 +1,7 @@
 """Which layers to merge, and the merge itself."""
 
-from collections.abc import Sequence
+import operator
+from collections.abc import Collection, Sequence
 from itertools import accumulate
 
 from crossfeed.model.partitions import PartitionRange
@@ -20,17 +21,23 @@ def count_inserted_and_deleted(layers: Sequence[Layer]) -> list[int]:
     ]
 
 
-def choose_layers_to_merge(layers: Sequence[Layer], has_older_layers: bool = False) -> tuple[int, int] | None:
+def choose_layers_to_merge(
+    layers: Sequence[Layer], has_older_layers: bool = False, relation_names: Collection[str] | None = None
+) -> tuple[int, int] | None:
     """Return the bounds of the slice of `layers` to merge next, or None.
 
     All layers are merged once there is a dead row for every two live ones, which bounds both disk use and
     write amplification. From `_LARGE_DEAD_ROW_COUNT` on, where dead rows also slow every reload, one for
     every four is enough. Otherwise the layer count is bounded by the merge that rewrites the fewest rows per
-    layer removed.
+    layer removed. The rows of a relation that is not in `relation_names` count as dead.
     """
     row_counts = [sum(piece.row_count for piece in layer) for layer in layers]
     inserted_count, dead_count = count_inserted_and_deleted(layers)
     live_count = inserted_count - dead_count
+    if relation_names is not None:
+        dropped = tuple(piece for layer in layers for piece in layer if piece.relation not in relation_names)
+        dropped_count = operator.sub(*count_inserted_and_deleted([dropped]))
+        live_count, dead_count = live_count - dropped_count, dead_count + dropped_count
     dead_limit = min(live_count // 2, max(live_count // 4, _LARGE_DEAD_ROW_COUNT))
     if not has_older_layers and dead_count >= max(dead_limit, _MIN_DEAD_ROW_COUNT):
         return 0, len(layers)

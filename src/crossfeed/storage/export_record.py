@@ -1,6 +1,7 @@
 """The metadata record of one exported Delta Lake table, at `exports/DIGEST`. The exporter writes it."""
 
 import hashlib
+from collections.abc import Collection
 
 import msgspec
 
@@ -83,12 +84,14 @@ def read_export_records(metadata: MetadataStore, config: Config) -> dict[str, Ex
     }
 
 
-def read_export_pins(metadata: MetadataStore, config: Config, build: int, now: float) -> list[int]:
-    """Return the pins on `build` that count at the Unix time `now`, even if no exporter is running."""
+def read_export_pins(
+    metadata: MetadataStore, config: Config, builds: Collection[int], now: float
+) -> list[int]:
+    """Return the pins on `builds` that count at the Unix time `now`, even if no exporter is running."""
     return [
         record.pins[build]
         for name, record in read_export_records(metadata, config).items()
         for export in [config.exports[name]]
-        if build in record.pins
-        and now < record.pinned_at + export.interval_seconds + export.max_outage_seconds
+        for build in record.pins
+        if build in builds and now < record.pinned_at + export.interval_seconds + export.max_outage_seconds
     ]

@@ -59,7 +59,7 @@ def has_object(store: ObjectStore, name: str) -> bool:
 
 
 def _list_head_manifests(metadata: MetadataStore) -> list[str]:
-    heads = (record.latest.manifest for record in read_view_snapshot(metadata).records.values())
+    heads = (record.manifest for record in read_view_snapshot(metadata).groups.values())
     return [f"{head.name}-0" for head in heads if head.sequence]
 
 

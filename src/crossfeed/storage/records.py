@@ -4,7 +4,7 @@
 |---|---|---|
 | `pipeline` | `PipelineRecord` | The first process to start |
 | `views/catalog` | `Catalog` | The coordinator |
-| `views/builds/BUILD` | `ViewRecord` | The coordinator |
+| `views/builds/GROUP` | `GroupRecord`, or a `ViewRecord` of format 2 | The coordinator |
 | `captures/SOURCE/SHARD` | `CaptureRecord` | That shard's capture |
 | `exports/DIGEST` | `ExportRecord` | The exporter |
 | `status` | `PipelineStatus`, compressed | The active coordinator's monitoring |
@@ -13,11 +13,12 @@
 | `leases/ROLE-standby` | `StandbyRecord` | The role's standbys |
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from crossfeed.model.access import AccessEstimate, AccessPath
 from crossfeed.model.addresses import Address
@@ -35,7 +36,7 @@ from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.segments import Stream
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 """The version of all records and objects, including the hash of keys."""
 
 PIPELINE_KEY = "pipeline"
@@ -59,9 +60,9 @@ def list_shards(mirror: Mirror) -> list[ShardId]:
     return [ShardId(mirror.table.source, shard) for shard in range(mirror.shard_count)]
 
 
-def get_view_key(build: int) -> str:
-    """Return the key of a build's `ViewRecord`, which is also the prefix of its objects."""
-    return f"{VIEW_RECORD_PREFIX}{build}"
+def get_view_key(group: int) -> str:
+    """Return the key of a group's record, which is also the prefix of its objects."""
+    return f"{VIEW_RECORD_PREFIX}{group}"
 
 
 class LeaseRecord(msgspec.Struct, frozen=True):
@@ -113,6 +114,9 @@ class OriginBuild(msgspec.Struct, frozen=True):
 class ViewDefinition(msgspec.Struct, frozen=True):
     """One build of a view. Editing a view makes a new build, which replaces the old one once it is ready.
 
+    A view either has mirrors of its own, or *imports* all of them. A shared mirror is a build too, whose plan
+    has that mirror and no stage. The own mirrors of one build are a *mirror set*, and have common cursors.
+
     Attributes:
         build: Unique in the pipeline, and greater than that of every earlier build.
         sql_digest: Covers the view's SQL and that of the views it reads.
@@ -128,6 +132,13 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         estimates: By mirror name.
         planned_columns: By table label, the names of all columns that the table had when it was planned.
         position_scopes: None until the build is in a reconciled catalog.
+        shared_group: The number of the group, from the counter of builds. 0 if the build runs alone.
+        group_name: The `group` of the view's configuration. Empty if it has none.
+        imports: By mirror name, the build of that shared mirror.
+        read_columns: By the name of an imported mirror, the columns that the view was planned with. For a
+            shared mirror, those that are still captured, unless all are. The others hold arbitrary values.
+        fill_builds: By the name of each stage that joined a running group by a fill, the build that added it.
+        stored_view: That of `plan`, for readers. None in format 2, whose records have it.
     """
 
     name: str
@@ -146,6 +157,25 @@ class ViewDefinition(msgspec.Struct, frozen=True):
     planned_columns: dict[str, tuple[str, ...]] = {}
     planner_version: int = 0
     position_scopes: PositionScopes | None = None
+    shared_group: int = 0
+    group_name: str = ""
+    imports: dict[str, int] = {}
+    read_columns: dict[str, tuple[str, ...]] = {}
+    fill_builds: dict[str, int] = {}
+    stored_view: StoredView | None = None
+
+    @property
+    def group(self) -> int:
+        return self.shared_group or self.build
+
+    @property
+    def is_shared_mirror(self) -> bool:
+        return not self.plan.stages
+
+    @property
+    def mirror_sets(self) -> Collection[int]:
+        """The builds whose own mirrors this one reads."""
+        return self.imports.values() or (self.build,)
 
     @property
     def is_frozen(self) -> bool:
@@ -158,17 +188,29 @@ class ViewDefinition(msgspec.Struct, frozen=True):
                 tables.setdefault(shard_id, []).append(mirror.table)
         return tables
 
+    def list_read_mirrors(self) -> list[Mirror]:
+        """Return the plan's mirrors with only their `read_columns`."""
+        return [
+            replace(mirror, table=mirror.table.select_columns(self.read_columns[mirror.name]))
+            if mirror.name in self.read_columns
+            else mirror
+            for mirror in self.plan.mirrors
+        ]
+
     def get_captured_mirrors(self, shard_id: ShardId) -> list[Mirror]:
+        """Return the build's valid mirrors of the shard's tables, also imported ones."""
         return [
             mirror
-            for mirror in self.plan.mirrors
+            for mirror in self.list_read_mirrors()
             if mirror.table.source == shard_id.source
             and shard_id.shard < mirror.shard_count
             and mirror.name not in self.invalid_mirrors
         ]
 
     def find_mirror(self, table: TableSchema) -> Mirror | None:
-        return next((mirror for mirror in self.plan.mirrors if mirror.table.label == table.label), None)
+        """Return the build's own mirror of `table`."""
+        mirrors = () if self.imports else self.list_read_mirrors()
+        return next((mirror for mirror in mirrors if mirror.table.label == table.label), None)
 
     def get_estimate(self, mirror: Mirror) -> AccessEstimate:
         return self.estimates.get(mirror.name, AccessEstimate())
@@ -192,6 +234,7 @@ class Catalog(msgspec.Struct, frozen=True):
     `applied` is None in a new pipeline, and in one of format 1 until a coordinator has supplied it.
     `reloaded_views` were dropped to be loaded from their sources, so their next builds get no origin builds.
     `position_scopes` are, by view name or by the key of an export, those of its last build. They outlast it.
+    `shared_mirrors` are the builds that views import.
     """
 
     definitions: tuple[ViewDefinition, ...] = ()
@@ -199,6 +242,25 @@ class Catalog(msgspec.Struct, frozen=True):
     applied: AppliedDefinitions | None = None
     reloaded_views: tuple[str, ...] = ()
     position_scopes: dict[str, PositionScopes] = {}
+    shared_mirrors: tuple[ViewDefinition, ...] = ()
+
+    def list_builds(self) -> list[ViewDefinition]:
+        """Return the views and the shared mirrors, oldest first."""
+        return sorted([*self.definitions, *self.shared_mirrors], key=lambda item: item.build)
+
+    def replace_builds(self, builds: Collection[ViewDefinition]) -> "Catalog":
+        return replace(
+            self,
+            definitions=tuple(item for item in builds if not item.is_shared_mirror),
+            shared_mirrors=tuple(item for item in builds if item.is_shared_mirror),
+        )
+
+    def collect_groups(self) -> dict[int, dict[int, ViewDefinition]]:
+        """Return the definitions by group and build, oldest first."""
+        groups: dict[int, dict[int, ViewDefinition]] = {}
+        for definition in self.list_builds():
+            groups.setdefault(definition.group, {})[definition.build] = definition
+        return groups
 
 
 class Cursor(msgspec.Struct, frozen=True):
@@ -266,8 +328,8 @@ class MirrorSize(NamedTuple):
     byte_count: int = 0
 
 
-class ViewRecord(msgspec.Struct, frozen=True):
-    """The committed state of one build. Writing it commits a version.
+class ViewRecord(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The committed state of one build: a mirror set in a `GroupRecord`, or what `describe_build` derives.
 
     Attributes:
         epoch: The coordinator that owns the record.
@@ -286,9 +348,12 @@ class ViewRecord(msgspec.Struct, frozen=True):
         path_reasons: By mirror name, why it has left its first access path.
         lookup_positions: By `ShardId.key`, the position of the last lookups, until the build is published.
         hot_keys: By the name of a stage, the keys whose rows are spread over all partitions.
-        unpublished: The newest state, if it has a blocking error. The other fields are then those of the last
-            version without one, whose objects are kept.
+        unpublished: The newest state, if the view is `Frozen`. `version`, `manifest` and `cursors` are then
+            those of its last version, whose objects are kept.
         position_scopes: Those of the build's definition, for readers.
+        shared_group: As in the definition, like `group_name`.
+        group_version: Orders the records of a group's views. Those of one commit have the same.
+        stale_cause: Why the view is `Frozen`.
     """
 
     name: str
@@ -313,6 +378,14 @@ class ViewRecord(msgspec.Struct, frozen=True):
     errors: ViewErrors = NO_ERRORS
     unpublished: "ViewRecord | None" = None
     position_scopes: PositionScopes = {}
+    shared_group: int = 0
+    group_name: str = ""
+    group_version: int = 0
+    stale_cause: str = ""
+
+    @property
+    def group(self) -> int:
+        return self.shared_group or self.build
 
     @property
     def columns(self) -> tuple[Column, ...]:
@@ -327,7 +400,7 @@ class ViewRecord(msgspec.Struct, frozen=True):
         """Return the record that commits `latest`. Readers stay at this one if that has a blocking error."""
         if latest.errors.blocking.count == 0 or latest.version is None:
             return latest
-        return msgspec.structs.replace(self, epoch=latest.epoch, errors=NO_ERRORS, unpublished=latest)
+        return replace(self, epoch=latest.epoch, errors=NO_ERRORS, unpublished=latest)
 
     def describe_settled_error(self) -> str | None:
         """Describe the blocking error, unless the rows still await their load or a repair."""
@@ -357,6 +430,180 @@ class ViewRecord(msgspec.Struct, frozen=True):
 
     def get_cursor(self, shard_id: ShardId) -> Cursor:
         return next(cursor for cursor in self.cursors if cursor.shard_id == shard_id)
+
+
+NO_STORED_VIEW = StoredView.from_flat_relation("", 0, ())
+
+
+class Building(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """The view has no version yet."""
+
+
+class Live(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """Readers get the group's manifest and the mirrors' cursors, as its version plus `version_offset`."""
+
+    version_offset: int
+
+
+class Frozen(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """Readers stay at the view's last version, while its operators go on with the group."""
+
+    version: int
+    manifest: ManifestRef
+    cursors: tuple[Cursor, ...]
+    cause: str = ""
+
+
+OutputPhase = Building | Live | Frozen
+
+
+class GroupRecord(msgspec.Struct, frozen=True, tag=True):
+    """The committed state of a group: one dataflow with one manifest. Writing it commits all of its views.
+
+    Attributes:
+        epoch: The coordinator that owns the record.
+        version: Rises with each commit that moves a cursor or a phase.
+        plan_revision: Rises whenever a build joins or leaves the dataflow.
+        last_build: The newest build that has joined.
+        hot_keys: By the name of a stage, the keys whose rows are spread over all partitions.
+        fills: By the name of each stage that is being filled, its watermarks before and after the next step.
+        mirror_sets: By build. One has version 1 from the end of its first load. It has a `manifest` only
+            during a repair: that which capture compares.
+        outputs: By the build of each view.
+        errors: By build, for the views that have any.
+    """
+
+    group: int
+    epoch: int
+    version: int = 0
+    manifest: ManifestRef = ManifestRef()
+    next_row_id: int = 1
+    plan_revision: int = 0
+    last_build: int = 0
+    hot_keys: dict[str, HotKeys] = {}
+    fills: dict[str, tuple[int, int]] = {}
+    mirror_sets: dict[int, ViewRecord] = {}
+    outputs: dict[int, OutputPhase] = {}
+    errors: dict[int, ViewErrors] = {}
+
+    @staticmethod
+    def from_view_record(record: ViewRecord) -> "GroupRecord":
+        """Return the group of one view that a record of format 2 stands for."""
+        latest, build = record.latest, record.build
+        phase: OutputPhase = Building() if record.version is None else Live(0)
+        if record.unpublished and record.version is not None:
+            cause = latest.errors.describe_blocking() or ""
+            phase = Frozen(record.version, record.manifest, record.cursors, cause)
+        mirror_set = replace(
+            latest,
+            stored_view=NO_STORED_VIEW,
+            version=latest.version and 1,
+            manifest=latest.manifest if latest.repair_causes else ManifestRef(),
+            next_row_id=1,
+            hot_keys={},
+            errors=NO_ERRORS,
+            position_scopes={},
+        )
+        return GroupRecord(
+            build,
+            record.epoch,
+            latest.version or 0,
+            latest.manifest,
+            latest.next_row_id,
+            last_build=build,
+            hot_keys=latest.hot_keys,
+            mirror_sets={build: mirror_set},
+            outputs={build: phase},
+            errors={build: latest.errors} if latest.errors != NO_ERRORS else {},
+        )
+
+    def has_build(self, build: int) -> bool:
+        return build in self.outputs or build in self.mirror_sets
+
+    def list_kept_manifests(self) -> set[ManifestRef]:
+        """Return the earlier manifests that new readers and repairs still need."""
+        manifests = {item.manifest for item in self.outputs.values() if isinstance(item, Frozen)}
+        manifests |= {item.manifest for item in self.mirror_sets.values() if item.repair_causes}
+        return manifests - {self.manifest}
+
+    def describe_mirror_set(self, build: int) -> ViewRecord:
+        """Return the mirror set with a manifest that has its rows."""
+        record = self.mirror_sets[build]
+        return record if record.repair_causes else replace(record, manifest=self.manifest)
+
+    def list_cursors(self, definition: ViewDefinition) -> tuple[Cursor, ...]:
+        """Return the build's cursor in each shard, or none while one of its mirror sets is loading chunks.
+
+        Where the cursors of its sets differ, the result has the lowest.
+        """
+        sets = [self.mirror_sets[build] for build in definition.mirror_sets]
+        if len(sets) == 1 or not all(item.cursors for item in sets):
+            return sets[0].cursors if len(sets) == 1 else ()
+        cursors: dict[ShardId, Cursor] = {}
+        for cursor in (cursor for item in sets for cursor in item.cursors):
+            other = cursors.setdefault(cursor.shard_id, cursor)
+            if cursor.position.log_offset < other.position.log_offset:
+                cursors[cursor.shard_id] = cursor
+            elif cursor.position.log_offset == other.position.log_offset and cursor is not other:
+                cursors[cursor.shard_id] = _merge_cursors(other, cursor, definition)
+        return tuple(cursors.values())
+
+    def describe_build(self, definition: ViewDefinition) -> ViewRecord:
+        """Return the record that readers of the build get."""
+        build, phase = definition.build, self.outputs.get(definition.build)
+        if phase is None:
+            return self.describe_mirror_set(build)
+        if definition.imports:
+            sets = [self.mirror_sets[item] for item in definition.mirror_sets]
+            record = ViewRecord(
+                definition.name,
+                build,
+                self.epoch,
+                NO_STORED_VIEW,
+                cursors=self.list_cursors(definition),
+                loaded_chunk_counts={k: v for item in sets for k, v in item.loaded_chunk_counts.items()},
+                repair_causes={k: v for item in sets for k, v in item.repair_causes.items()},
+                mirror_sizes={k: v for item in sets for k, v in item.mirror_sizes.items()},
+            )
+        else:
+            record = self.mirror_sets[build]
+        record = replace(
+            record,
+            epoch=self.epoch,
+            stored_view=definition.stored_view or NO_STORED_VIEW,
+            version=self.version + phase.version_offset if isinstance(phase, Live) else None,
+            manifest=self.manifest,
+            next_row_id=self.next_row_id,
+            hot_keys=self.hot_keys,
+            errors=self.errors.get(build, NO_ERRORS),
+            position_scopes=definition.position_scopes or {},
+            shared_group=definition.shared_group,
+            group_name=definition.group_name,
+            group_version=self.version,
+        )
+        if not isinstance(phase, Frozen):
+            return record
+        return replace(
+            record,
+            version=phase.version,
+            manifest=phase.manifest,
+            cursors=phase.cursors,
+            errors=NO_ERRORS,
+            unpublished=replace(record, version=phase.version),
+            stale_cause=phase.cause,
+        )
+
+
+def _merge_cursors(first: Cursor, second: Cursor, definition: ViewDefinition) -> Cursor:
+    """Combine two cursors at one offset. With one log per table, each has the text of only its own table."""
+    cursor = first if first.complete_at >= second.complete_at else second
+    if not (texts := first.position.table_texts | second.position.table_texts):
+        return cursor
+    position = replace(cursor.position, table_texts=texts)
+    names = {
+        item.table.name for item in definition.plan.mirrors if item.table.source == cursor.shard_id.source
+    }
+    return replace(cursor, position=position, text=position.format_for_tables(names & texts.keys()))
 
 
 class Backfill(msgspec.Struct, frozen=True):
@@ -479,15 +726,49 @@ class CaptureRecord(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class ViewSnapshot:
-    """The catalog and the view records by build, as they were at one moment."""
+    """The catalog and the records, as they were at one moment.
+
+    Attributes:
+        records: By the build of each view.
+        record_revisions: By group.
+        mirror_records: By the build of each shared mirror.
+    """
 
     catalog: Catalog
     records: dict[int, ViewRecord]
     catalog_revision: int = ABSENT
     record_revisions: dict[int, int] = field(default_factory=dict)
+    mirror_records: dict[int, ViewRecord] = field(default_factory=dict)
+    groups: dict[int, GroupRecord] = field(default_factory=dict)
+
+    @staticmethod
+    def from_groups(catalog: Catalog, groups: dict[int, GroupRecord]) -> "ViewSnapshot":
+        def describe_builds(definitions: Iterable[ViewDefinition]) -> dict[int, ViewRecord]:
+            return {
+                item.build: group.describe_build(item)
+                for item in definitions
+                if (group := groups.get(item.group)) and group.has_build(item.build)
+            }
+
+        records, mirror_records = map(describe_builds, (catalog.definitions, catalog.shared_mirrors))
+        return ViewSnapshot(catalog, records, mirror_records=mirror_records, groups=groups)
+
+    def get_record(self, build: int) -> ViewRecord | None:
+        return self.records.get(build) or self.mirror_records.get(build)
 
     def is_published(self, build: int) -> bool:
-        return build in self.records and self.records[build].version is not None
+        return (record := self.get_record(build)) is not None and record.version is not None
+
+    def select_mirror_sets(self) -> "ViewSnapshot":
+        """Return the snapshot for capture, with the builds that have own mirrors in place of the views."""
+        definitions = tuple(item for item in self.catalog.list_builds() if not item.imports)
+        records = {
+            build: group.describe_mirror_set(build)
+            for group in self.groups.values()
+            for build in group.mirror_sets
+        }
+        catalog = replace(self.catalog, definitions=definitions, shared_mirrors=())
+        return ViewSnapshot(catalog, records, self.catalog_revision, self.record_revisions)
 
     def find_oldest_lookup_offset(self, shard_id: ShardId) -> LogOffset | None:
         """Return a lower bound on the positions of all later lookups, or None if no build needs any."""
@@ -502,7 +783,7 @@ class ViewSnapshot:
 
     def list_uncopied_mirrors(self, definition: ViewDefinition) -> list[str]:
         """Return the mirrors of `definition` that have yet to be copied from their origin builds."""
-        record = self.records.get(definition.build)
+        record = self.get_record(definition.build)
         if definition.is_frozen or (record and record.cursors):
             return []
         return [name for name in definition.origin_builds if not (record and name in record.initial_copies)]
@@ -544,12 +825,17 @@ def read_view_snapshot(metadata: MetadataStore) -> ViewSnapshot:
     """Only the records that have changed since the last call are transferred and decoded."""
     entries = dict(metadata.get_decoded_prefix(VIEWS_PREFIX, _decode_view_entry))
     catalog, catalog_revision = entries.pop(CATALOG_KEY, (Catalog(), ABSENT))
-    records = {record.build: record for record, _ in entries.values()}
+    old_records = {item.build: item for item, _ in entries.values() if isinstance(item, ViewRecord)}
+    old_records |= _fill_missing_times(metadata, old_records.values())
+    groups = {item.group: item for item, _ in entries.values() if isinstance(item, GroupRecord)}
+    views = ViewSnapshot.from_groups(catalog, groups)
     return ViewSnapshot(
         catalog,
-        records | _fill_missing_times(metadata, records.values()),
+        views.records | old_records,
         catalog_revision,
-        {record.build: revision for record, revision in entries.values()},
+        {item.group: revision for item, revision in entries.values()},
+        views.mirror_records,
+        groups | {build: GroupRecord.from_view_record(item) for build, item in old_records.items()},
     )
 
 
@@ -569,13 +855,19 @@ def _fill_missing_times(metadata: MetadataStore, records: Iterable[ViewRecord]) 
         if cursor.complete_at or (capture := captures.get(cursor.shard_id)) is None:
             return cursor
         complete_at = capture.get_complete_at(cursor.sequence, cursor.position)
-        return msgspec.structs.replace(cursor, complete_at=complete_at)
+        return replace(cursor, complete_at=complete_at)
 
     return {
-        record.build: msgspec.structs.replace(record, cursors=tuple(map(fill_time, record.cursors)))
-        for record in incomplete
+        record.build: replace(record, cursors=tuple(map(fill_time, record.cursors))) for record in incomplete
     }
 
 
+class _TaggedRecord(msgspec.Struct):
+    type: str = ""
+
+
 def _decode_view_entry(key: str, value: bytes) -> Any:
-    return msgspec.msgpack.decode(value, type=Catalog if key == CATALOG_KEY else ViewRecord)
+    if key == CATALOG_KEY:
+        return msgspec.msgpack.decode(value, type=Catalog)
+    is_group = msgspec.msgpack.decode(value, type=_TaggedRecord).type == GroupRecord.__name__
+    return msgspec.msgpack.decode(value, type=GroupRecord if is_group else ViewRecord)

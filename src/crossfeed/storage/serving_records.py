@@ -5,17 +5,22 @@
 | `serving/ceilings` | `VersionRanks` that no gateway with a copy of all rows has gone beyond |
 | `serving/directory` | `ServingDirectory` |
 | `serving/views/NAME` | The newest `ViewRecord` of the view that a query node of every shard has applied |
+| `serving/groups/GROUP` | The same for a shared group, as a `ServedGroup`. The newest build counts |
 """
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import msgspec
 
 from crossfeed.model.addresses import Address
+from crossfeed.storage.metadata_store import Entry
+from crossfeed.storage.records import ViewRecord
 
 SERVING_PREFIX = "serving/"
 DIRECTORY_KEY = f"{SERVING_PREFIX}directory"
 SERVED_RECORD_PREFIX = f"{SERVING_PREFIX}views/"
+SERVED_GROUP_PREFIX = f"{SERVING_PREFIX}groups/"
 UPPER_BOUNDS_KEY = f"{SERVING_PREFIX}ceilings"
 
 VersionRanks = dict[str, tuple[int, int]]
@@ -24,6 +29,29 @@ VersionRanks = dict[str, tuple[int, int]]
 
 def get_served_key(view_name: str) -> str:
     return SERVED_RECORD_PREFIX + view_name
+
+
+class ServedGroup(msgspec.Struct, frozen=True):
+    """`epoch` is the coordinator that owns the record, and `records` are by view name."""
+
+    epoch: int
+    records: dict[str, ViewRecord]
+
+
+def get_served_rank(record: ViewRecord) -> tuple[int, int, int, int]:
+    """Order the records of one view name."""
+    return (record.build, record.version or 0, record.manifest.sequence, record.group_version)
+
+
+def decode_served_records(entries: Mapping[str, Entry]) -> dict[str, ViewRecord]:
+    """Return the newest record of each view name among `entries`, which are by key."""
+    records: list[ViewRecord] = []
+    for key, entry in entries.items():
+        if key.startswith(SERVED_RECORD_PREFIX):
+            records.append(msgspec.msgpack.decode(entry.value, type=ViewRecord))
+        elif key.startswith(SERVED_GROUP_PREFIX):
+            records += msgspec.msgpack.decode(entry.value, type=ServedGroup).records.values()
+    return {record.name: record for record in sorted(records, key=get_served_rank)}
 
 
 class QueryShard(NamedTuple):

@@ -35,9 +35,9 @@ from crossfeed.storage.object_store import ObjectStoreError
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import VIEWS_PREFIX
-from crossfeed.storage.serving_records import SERVED_RECORD_PREFIX
+from crossfeed.storage.serving_records import SERVED_GROUP_PREFIX, SERVED_RECORD_PREFIX
 
-_VISIBLE_PREFIXES = (VIEWS_PREFIX, SERVED_RECORD_PREFIX)
+_VISIBLE_PREFIXES = (VIEWS_PREFIX, SERVED_RECORD_PREFIX, SERVED_GROUP_PREFIX)
 _MAX_BATCH_KEY_COUNT = MAX_TRANSACTION_KEY_COUNT - len(HISTORY_KEYS)
 _RETRY_DELAY = 0.25
 _logger = logging.getLogger(__name__)

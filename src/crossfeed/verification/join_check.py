@@ -151,7 +151,7 @@ def _create_views(
     table_names: dict[str, str] = {}
     with closing(Sandbox()) as sandbox:
         queries = parse_views(definition.name, view_sql, sandbox)
-        binder = Binder(queries, describe_table, sandbox, definition.plan.mirrors)
+        binder = Binder(queries, describe_table, sandbox, definition.list_read_mirrors())
         rewritten = {definition.name: binder.bind_view(definition.name).syntax}
         is_rewritten = binder.rewriter.has_source_types or binder.rewriter.has_order_dependence
         is_rewritten |= suppress_uncaught_errors in rewrites  # The casts of text keys are explicit there.

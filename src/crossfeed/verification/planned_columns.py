@@ -23,9 +23,9 @@ def restore_planned_columns(
     """Return `describe_table` with the columns of that time. They are inferred for an earlier release."""
     if definition.planned_columns:
         return _replace_columns(describe_table, definition.planned_columns.get)
-    read_columns = list_read_columns(definition.plan)
+    read_columns = list_read_columns(definition.list_read_mirrors())
     try:
-        added = list_read_columns(plan_view(definition.name, view_sql, describe_table)) - read_columns
+        added = list_read_columns(plan_view(definition.name, view_sql, describe_table).mirrors) - read_columns
     except ConfigError:
         excluded_names = _list_excluded_names(definition.name, view_sql)
 

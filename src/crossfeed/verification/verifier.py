@@ -7,7 +7,7 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from crossfeed.catalog.reconciliation import compute_sql_digest, find_reconfigured_mirrors
+from crossfeed.catalog.digests import compute_sql_digest, find_reconfigured_mirrors
 from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import TransientError
@@ -106,7 +106,7 @@ def _check_mirrors(
                 subject, version.version, version.row_counts[mirror.name, shard_id.shard], differences
             )
 
-        for mirror in definition.plan.mirrors:
+        for mirror in definition.list_read_mirrors():
             for shard in range(mirror.shard_count):
                 for attempt in range(1, _ATTEMPT_COUNT + 1):
                     try:

@@ -24,9 +24,8 @@ from crossfeed.storage.encoding import Extent, ObjectBuilder, read_table
 from crossfeed.storage.layers import Layer, LayerFold
 from crossfeed.storage.manifest import ManifestRef, read_manifest
 from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError, ObjectStore
-from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import ViewDefinition, ViewRecord, get_view_key
+from crossfeed.storage.records import ViewDefinition, ViewRecord, read_view_snapshot
 from crossfeed.verification.layer_check import check_layers
 from crossfeed.verification.report import CheckResult, UnreadableVersionError
 
@@ -70,7 +69,9 @@ class VersionCopy:
     def read_mirror_rows(self, mirror: Mirror, shard: int) -> Iterator[pa.Table]:
         """Yield one shard's rows, with `mirror.table.arrow_schema`."""
         for rows in self._read_shard(mirror.name, shard):
-            yield rows.rename_columns(mirror.table.arrow_schema.names)
+            yield rows.rename_columns(list(self._layouts[mirror.name].stored_names)).select(
+                mirror.table.arrow_schema.names
+            )
 
     def read_relation_rows(self, relation: str) -> Iterator[pa.Table]:
         """Yield the rows of all shards of the view, a mirror, a tied ranking or a semijoin's relation."""
@@ -94,6 +95,7 @@ class VersionCopy:
 def _download_version(
     storage: PipelineStorage, definition: ViewDefinition, target: ObjectStore
 ) -> tuple[ViewRecord, tuple[Layer, ...]]:
+    relation_names = build_layouts(definition.plan).keys()
     copied_names: set[str] = set()
     first_failure_times: dict[str, float] = {}
 
@@ -106,13 +108,16 @@ def _download_version(
         return None
 
     while True:
-        record = read_record(storage.metadata, get_view_key(definition.build), ViewRecord)
+        record = read_view_snapshot(storage.metadata).records.get(definition.build)
         if record is None:
             raise TransientError(f"view {definition.name!r} was replaced or dropped during verification")
         if cause := record.latest.errors.describe_blocking():
             raise TransientError(f"view {definition.name!r} cannot be verified, because {cause}")
         try:
-            layers = read_manifest(storage.objects, record.manifest).layers
+            layers = tuple(
+                tuple(piece for piece in layer if piece.relation in relation_names or not record.shared_group)
+                for layer in read_manifest(storage.objects, record.manifest).layers
+            )
             names = dict.fromkeys(
                 piece.extent.object_name
                 for layer in reversed(layers)

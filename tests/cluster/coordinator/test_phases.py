@@ -1,6 +1,5 @@
 """The invariants of a group's phases, under random changes, gaps, errors, outages and edits."""
 
-from collections import defaultdict
 from random import Random
 
 import pytest
@@ -8,128 +7,143 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from crossfeed.cluster.coordinator.builds import phases
-from crossfeed.cluster.coordinator.builds.phases import TableLog, ViewInputs
+from crossfeed.cluster.coordinator.builds.gaps import Gap
+from crossfeed.model.plan import Plan
 from crossfeed.model.positions import Position
-from crossfeed.storage.group_state import GroupState, Held, Live, Loading, Repairing, Replaying
-from crossfeed.storage.records import Cursor, ShardId, TableGap
+from crossfeed.model.row_errors import ErrorSample, RowError, ViewErrors
+from crossfeed.storage.manifest import ManifestRef
+from crossfeed.storage.records import Building, Cursor, GroupRecord, Live, ShardId, ViewDefinition
+from tests.planner.catalog import plan_sql
 
-SHARD_IDS = [ShardId("erp", 0), ShardId("tms", 0)]
-MIRROR_SHARDS = [(name, shard_id) for name in "abc" for shard_id in SHARD_IDS]
-
-
-def create_cursor(shard_id, offset):
-    return Cursor(shard_id, offset, Position(1, offset), "", 0.0)
+PLAN = plan_sql("SELECT order_id FROM erp.orders")
+SHARD_IDS = {1: ShardId("erp", 0), 2: ShardId("erp", 0), 3: ShardId("erp", 0), 4: ShardId("tms", 0)}
+"""By the build of each shared mirror."""
+ERRORS = ViewErrors(ErrorSample(1, (RowError("orders", "amount", "overflow", "1"),)))
 
 
 class SimulatedGroup:
-    """A log has one segment for each offset. `_replays` has each mirror's first and first exact offset."""
+    """A log has one segment for each offset, and a version reads at most four."""
 
     def __init__(self, random):
-        self.random, self.state, self.views, self.served = random, GroupState(), {}, {}
-        self.blocked_builds, self.unreachable = set(), set()
-        self.ends, self.logs = dict.fromkeys(SHARD_IDS, 0), defaultdict(TableLog)
-        self._gap_offsets, self._invalid_offsets, self._replays = defaultdict(set), defaultdict(set), {}
-        self._next_build = 1
+        self.random, self.record, self.served = random, GroupRecord(100, 1), {}
+        self.definitions = {
+            build: ViewDefinition("mirror", build, "", (), Plan(PLAN.mirrors, ()), shared_group=100)
+            for build in SHARD_IDS
+        }
+        self.ends, self.stopped_sets, self.blocked_builds = dict.fromkeys(SHARD_IDS.values(), 0), set(), set()
+        self._next_build = len(SHARD_IDS) + 1
 
-    def list_mirrors(self):
-        return sorted({key for view in self.views.values() for key in view.mirror_shards})
+    def list_views(self):
+        return [item for item in self.definitions.values() if item.imports]
 
     def add_view(self):
-        keys, build = (
-            frozenset(self.random.sample(MIRROR_SHARDS, self.random.randint(1, 3))),
-            self._next_build,
+        build, self._next_build = self._next_build, self._next_build + 1
+        imports = {str(item): item for item in self.random.sample([*SHARD_IDS], self.random.randint(1, 3))}
+        fill_builds = {f"stage {build}": build} if self.random.random() < 0.5 else {}
+        self.definitions[build] = ViewDefinition(
+            self.random.choice("uvw"),
+            build,
+            "",
+            (),
+            PLAN,
+            shared_group=100,
+            imports=imports,
+            fill_builds=fill_builds,
         )
-        fills = {f"stage {build}": 0} if self.random.random() < 0.5 else {}
-        self.state = phases.add_view(self.state, build, keys.difference(self.list_mirrors()), fills)
-        self.views[build] = ViewInputs(self.random.choice("uvw"), keys, frozenset([f"stage {build}"]))
-        self._next_build += 1
-
-    def append_segment(self, shard_id):
-        self.ends[shard_id] += 1
-        for key, log in self.logs.items():
-            if log.error and key[1] == shard_id:
-                self._invalid_offsets[key].add(self.ends[shard_id])
-
-    def set_error(self, key, error):
-        if error or self.logs[key].error:
-            self.logs[key] = self.logs[key]._replace(error=error)
-            self.append_segment(key[1])
-            self.logs[key] = self.logs[key]._replace(corrected_offset=(1, self.ends[key[1]]))
+        self._set_builds()
 
     def inject_fault(self):
-        key, kind = self.random.choice(MIRROR_SHARDS), self.random.randrange(5)
+        build, kind = self.random.choice([*SHARD_IDS]), self.random.randrange(3)
         if kind == 0:
-            self.append_segment(key[1])
-            self._gap_offsets[key].add(self.ends[key[1]])
-            self.logs[key] = self.logs[key]._replace(gap=TableGap((1, self.ends[key[1]]), "gap"))
+            self.stopped_sets ^= {build}
         elif kind == 1:
-            self.set_error(key, "" if self.logs[key].error else "duplicate key")
-        elif kind == 4:  # No commit sees this error while it lasts.
-            self.set_error(key, "duplicate key")
-            for _ in range(5):
-                self.append_segment(key[1])
-            self.set_error(key, "")
-        elif kind == 2:
-            self.unreachable ^= {key[1]}
+            self.blocked_builds ^= {self.random.choice(self.list_views()).build}
+        elif self.record.mirror_sets[build].cursors:
+            record = phases.request_repairs(self.record, build, {SHARD_IDS[build]: Gap("gap")})
+            self._commit(phases.advance_outputs(self.record, record, self.definitions, self._list_causes()))
+            assert self.record.mirror_sets[build].manifest.sequence <= self.record.manifest.sequence
+
+    def commit_version(self):
+        committed, causes = self.record, self._list_causes()
+        record = replace(
+            phases.set_mirror_sets(committed, *map(self._advance_set, committed.mirror_sets.values())),
+            manifest=ManifestRef(committed.manifest.sequence + 1, "manifest"),
+            fills={name: item for name, item in committed.fills.items() if self.random.random() < 0.6},
+            errors=dict.fromkeys(self.blocked_builds & self.definitions.keys(), ERRORS),
+        )
+        self._commit(phases.advance_outputs(committed, record, self.definitions, causes))
+        for view in self.list_views():
+            sets = [self.record.mirror_sets[build] for build in view.mirror_sets]
+            has_fault = view.build in causes or view.build in self.blocked_builds
+            if isinstance(committed.outputs[view.build], Live) and not has_fault:
+                assert isinstance(self.record.outputs[view.build], Live) or any(s.repair_causes for s in sets)
+        self._publish_builds(causes)
+
+    def _list_causes(self):
+        return {v.build: "stopped" for v in self.list_views() if self.stopped_sets & {*v.mirror_sets}}
+
+    def _advance_set(self, mirror_set):
+        """A scan or a comparison is exact at some offset of the recent log, and not before its old cursor."""
+        shard_id, offset = SHARD_IDS[mirror_set.build], sum(item.sequence for item in mirror_set.cursors)
+        if mirror_set.build in self.stopped_sets:
+            return mirror_set
+        if mirror_set.cursors and not mirror_set.repair_causes:
+            offset = min(offset + 4, self.ends[shard_id])
+        elif self.random.random() < 0.4:
+            offset = max(offset, self.ends[shard_id] - self.random.randrange(6))
         else:
-            self.blocked_builds ^= {self.random.choice(list(self.views))}
+            return mirror_set
+        cursors = (Cursor(shard_id, offset, Position(1, offset), "", 0.0),)
+        advanced = replace(mirror_set, cursors=cursors, repair_causes={})
+        return phases.finish_schedule(advanced, is_exact=self.random.random() < 0.5)
 
-    def commit(self):
-        def read_log(start, stop):
-            end = stop.sequence if stop else self.ends[start.shard_id]
-            return create_cursor(start.shard_id, min(start.sequence + 4, end))
+    def _publish_builds(self, causes):
+        predecessors = {}
+        for build in phases.list_publishable_builds(self.record, self.definitions, causes):
+            view = self.definitions[build]
+            if build == max(item.build for item in self.list_views() if item.name == view.name):
+                predecessor = self.served.get(view.name)
+                if predecessor is None or phases.can_succeed(self.record, view, predecessor):
+                    predecessors[build] = predecessor
+        if predecessors:
+            self._commit(phases.publish_builds(self.record, self.definitions, predecessors))
+            for view in self.list_views():
+                if view.name in self.served and view.build < self.served[view.name].build:
+                    del self.definitions[view.build]
+            self._set_builds()
 
-        committed, mirrors = self.state, self.list_mirrors()
-        state = phases.observe_logs(self._finish_background_work(), {key: self.logs[key] for key in mirrors})
-        state = phases.advance_cursors(state, mirrors, read_log)
-        state = phases.publish_views(committed, state, self.views, self.blocked_builds, self.unreachable)
-        self.views = {build: self.views[build] for build in state.outputs}
-        kept = {key: phase for key, phase in state.mirror_phases.items() if key in self.list_mirrors()}
-        self.state = msgpack.decode(msgpack.encode(replace(state, mirror_phases=kept)), type=GroupState)
-        self._check_invariants(committed)
+    def _set_builds(self):
+        names = [name for view in self.list_views() for name in view.fill_builds]
+        self.record = phases.set_builds(self.record, self.definitions, names)
 
-    def _finish_background_work(self):
-        """A scan began at some offset of the recent log, and is exact at some later one."""
-        mirror_phases = dict(self.state.mirror_phases)
-        for key, phase in mirror_phases.items():
-            if isinstance(phase, Loading | Repairing) and self.random.random() < 0.4:
-                start = max(0, self.ends[key[1]] - self.random.randrange(6))
-                self._replays[key] = start, self.random.randint(start, self.ends[key[1]])
-                mirror_phases[key] = Replaying(create_cursor(key[1], start), (1, self._replays[key][1]))
-        fills = {name: item for name, item in self.state.fills.items() if self.random.random() < 0.6}
-        return replace(self.state, mirror_phases=mirror_phases, fills=fills)
-
-    def _check_invariants(self, committed):
-        for key in self.list_mirrors():
-            if not isinstance(phase := self.state.mirror_phases.get(key), Replaying | Held | None):
-                continue
-            (start, exact_from), offset = self._replays[key], self._get_offset(key)
-            assert not any(start < gap_offset <= offset for gap_offset in self._gap_offsets[key])
-            if phase is None:
-                assert offset >= exact_from and offset not in self._invalid_offsets[key]
-                if key not in committed.mirror_phases:
-                    assert offset == min(committed.cursors[key[1]].sequence + 4, self.ends[key[1]])
-        published_names = []
-        for build, view in self.views.items():
-            is_healthy = build not in self.blocked_builds and view.stage_names.isdisjoint(self.state.fills)
-            is_healthy &= not any(
-                k in self.state.mirror_phases or k[1] in self.unreachable for k in view.mirror_shards
-            )
-            assert isinstance(self.state.outputs[build], Live) == is_healthy
-            if current := phases.freeze_view(self.state, build, view):
-                published_names.append(view.name)
-                version, offsets = self.served.get(view.name, (0, {}))
-                assert current.version == version + is_healthy
-                assert all(item.sequence >= offsets.get(item.shard_id, 0) for item in current.cursors)
-                self.served[view.name] = (
-                    current.version,
-                    offsets | {c.shard_id: c.sequence for c in current.cursors},
+    def _commit(self, record):
+        self.record, positions, newest = msgpack.decode(msgpack.encode(record), type=GroupRecord), {}, {}
+        for view in self.list_views():
+            if not isinstance(phase := self.record.outputs[view.build], Building):
+                newest[view.name] = self.record.describe_build(view)
+            if isinstance(phase, Live):
+                assert view.build not in self.record.errors and self.record.fills.keys().isdisjoint(
+                    view.fill_builds
                 )
-        assert sorted(published_names) == sorted(self.served)
-
-    def _get_offset(self, key):
-        phase = self.state.mirror_phases.get(key)
-        return (phase.cursor if phase else self.state.cursors[key[1]]).sequence
+                for mirror_set in (self.record.mirror_sets[build] for build in view.mirror_sets):
+                    [cursor] = mirror_set.cursors
+                    assert mirror_set.version and not mirror_set.repair_causes
+                    assert positions.setdefault(cursor.shard_id, cursor.position) == cursor.position
+        for name, current in newest.items():
+            previous = self.served.get(name, current)
+            offsets = {cursor.shard_id: cursor.sequence for cursor in previous.cursors}
+            assert all(item.sequence >= offsets.get(item.shard_id, 0) for item in current.cursors)
+            is_same = (current.build, current.manifest, current.cursors) == (
+                previous.build,
+                previous.manifest,
+                previous.cursors,
+            )
+            assert current.version == previous.version + 1 or (
+                is_same and current.version == previous.version
+            )
+            assert current.manifest in {self.record.manifest, *self.record.list_kept_manifests()}
+        assert newest.keys() >= self.served.keys()
+        self.served = newest
 
 
 @pytest.mark.parametrize("seed", range(200))
@@ -137,19 +151,32 @@ def test_invariants_hold_through_faults_and_every_view_recovers(seed):
     group = SimulatedGroup(random := Random(seed))
     group.add_view()
     for _ in range(60):
-        for _ in range(random.choice([0, 1, 2, 20])):
-            group.append_segment(random.choice(SHARD_IDS))
+        group.ends[random.choice([*group.ends])] += random.choice([0, 1, 2, 20])
         if random.random() < 0.3:
             group.inject_fault()
         if random.random() < 0.15:
             group.add_view()
-        group.commit()
-    group.blocked_builds = group.unreachable = set()
-    for key in MIRROR_SHARDS:
-        group.set_error(key, "")
-    for _ in range(120):
-        for shard_id in SHARD_IDS:
-            group.append_segment(shard_id)
-        group.commit()
-    assert all(isinstance(phase, Live) for phase in group.state.outputs.values())
-    assert all(group.state.cursors[key].sequence == group.ends[key] for _, key in group.list_mirrors())
+        group.commit_version()
+    group.blocked_builds = group.stopped_sets = set()
+    for _ in range(150):
+        group.ends = {shard_id: end + 1 for shard_id, end in group.ends.items()}
+        group.commit_version()
+    assert all(isinstance(phase, Live) for phase in group.record.outputs.values())
+    assert all(c.sequence == group.ends[c.shard_id] for view in group.served.values() for c in view.cursors)
+
+
+def test_frozen_view_keeps_the_time_that_readers_were_last_told():
+    view = ViewDefinition("view", 1, "", (), PLAN)
+
+    def set_cursor(record, offset, complete_at):
+        cursor = Cursor(ShardId("erp", 0), offset, Position(1, offset), "", complete_at)
+        return phases.set_mirror_sets(record, replace(record.mirror_sets[1], version=1, cursors=(cursor,)))
+
+    record = set_cursor(phases.set_builds(GroupRecord(1, 1), {1: view}, ()), 1, 100.0)
+    record = phases.publish_builds(record, {1: view}, {1: None})
+    record = phases.advance_outputs(record, set_cursor(record, 1, 200.0), {1: view}, {})
+    record = phases.advance_outputs(
+        record, replace(set_cursor(record, 2, 300.0), errors={1: ERRORS}), {1: view}, {}
+    )
+    served = record.describe_build(view)
+    assert (served.version, served.cursors[0].complete_at, served.latest.errors) == (1, 200.0, ERRORS)

@@ -29,6 +29,6 @@ def test_objects_of_a_view_that_was_removed_during_an_outage_are_deleted_after_i
     storage = PipelineStorage("id", SqliteMetadataStore(tmp_path / "metadata"), store)
     coordinator = SimpleNamespace(_catalog=Catalog(next_build=2), _storage=storage)
 
-    asyncio.run(role._ActiveCoordinator._delete_removed_builds(coordinator))
+    asyncio.run(role._ActiveCoordinator._delete_removed_groups(coordinator))
 
     assert store.list_names(VIEW_RECORD_PREFIX) == [later_name]

@@ -41,7 +41,7 @@ def test_step_is_refused_only_if_its_join_exceeds_the_limit(condition, result_co
 
 def test_tables_keep_their_order_and_the_last_split_has_no_limit():
     plan = plan_sql(NON_DIMENSION_SQL, TABLES)
-    attempts = [split_backfill_step(plan, SCHEDULE, count).steps for count in range(3)]
+    attempts = [split_backfill_step([plan], SCHEDULE, count).steps for count in range(3)]
     assert [len(steps) for steps in attempts] == [1, 32, 512]
     groups = SCHEDULE.steps[0].groups
     assert [step.groups for step in attempts[1]] == [groups[:1]] * 16 + [groups[1:]] * 16
@@ -51,7 +51,7 @@ def test_tables_keep_their_order_and_the_last_split_has_no_limit():
 def test_join_of_groups_is_not_split():
     groups = "SELECT carrier_id, count(*) AS n FROM db.orders GROUP BY ALL"
     plan = plan_sql(f"SELECT n, tier FROM ({groups}) o JOIN db.rates r ON r.zone_id = o.carrier_id", TABLES)
-    assert split_backfill_step(plan, SCHEDULE, 0) == SCHEDULE
+    assert split_backfill_step([plan], SCHEDULE, 0) == SCHEDULE
 
 
 @expect_failure("more steps would repeat the join of each group or ranked row")
@@ -59,7 +59,7 @@ def test_join_of_groups_is_not_split():
 def test_join_of_groups_or_ranked_rows_has_a_growth_limit(clause):
     rows = f"SELECT carrier_id FROM db.orders {clause}"
     plan = plan_sql(f"SELECT tier FROM ({rows}) o JOIN db.rates r ON r.zone_id = o.carrier_id", TABLES)
-    assert split_backfill_step(plan, SCHEDULE, 0).steps[0].max_join_growth
+    assert split_backfill_step([plan], SCHEDULE, 0).steps[0].max_join_growth
 
 
 def test_views_are_exact_after_their_steps_were_split(tmp_path):

@@ -5,18 +5,19 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from crossfeed.cluster.coordinator.builds.gaps import Gap
+from crossfeed.cluster.coordinator.builds.phases import can_succeed
 from crossfeed.cluster.coordinator.builds.transitions import (
     BuildState,
     has_changed,
-    publish_build,
     request_repairs,
 )
 from crossfeed.engine.relations.layout import build_stored_view
 from crossfeed.model.positions import Position
-from crossfeed.storage.records import Cursor, ShardId, ViewRecord
+from crossfeed.storage.records import Cursor, GroupRecord, ShardId, ViewDefinition, ViewRecord
 from tests.planner.catalog import plan_sql
 
-RECORD = ViewRecord("view", 1, 1, build_stored_view(plan_sql("SELECT order_id FROM erp.orders")))
+PLAN = plan_sql("SELECT order_id FROM erp.orders")
+RECORD = ViewRecord("view", 1, 1, build_stored_view(PLAN))
 OFFSETS = st.dictionaries(st.integers(0, 2), st.tuples(st.integers(1, 2), st.integers(0, 3)))
 
 
@@ -31,8 +32,11 @@ def create_record(offsets, complete_at=0.0, version=None):
 @given(OFFSETS, OFFSETS)
 def test_successor_is_published_exactly_when_no_shared_position_goes_back(old, new):
     has_caught_up = all(new[shard] >= old[shard] for shard in old.keys() & new.keys())
-    published = publish_build(create_record(new), create_record(old, version=7))
-    assert published.version == (8 if has_caught_up else None)
+    group = GroupRecord.from_view_record(create_record(new))
+    assert (
+        can_succeed(group, ViewDefinition("view", 1, "", (), PLAN), create_record(old, version=7))
+        == has_caught_up
+    )
 
 
 def test_time_alone_makes_no_version():
@@ -43,8 +47,8 @@ def test_time_alone_makes_no_version():
 
 
 def test_every_failure_releases_the_predecessor():
-    state = BuildState().begin_takeover()
-    assert state.record_success(RECORD).is_taking_over
+    state = BuildState().set_takeover(True)
+    assert state.record_success().is_taking_over
     for failed in (
         state.record_stop("cause"),
         state.record_transient_error("cause", False, 0.0),
@@ -60,7 +64,7 @@ def test_transient_error_is_shown_only_once_it_has_lasted():
     )
     assert (state.error, state.move_count) == (None, 1)
     assert state.record_delay("third", 10.0).error == "third"
-    assert state.record_success(RECORD).record_delay("fourth", 10.0).error is None
+    assert state.record_success().record_delay("fourth", 10.0).error is None
 
 
 def test_data_error_escalates_from_consolidation_to_repairs_with_growing_delays():

@@ -6,19 +6,17 @@ from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
-from msgspec.structs import replace
 
-from crossfeed.cluster.coordinator.access_paths.controller import AccessController, StepAccess
 from crossfeed.cluster.coordinator.builds.transitions import BuildState
-from crossfeed.cluster.coordinator.commits.view_store import ViewStore, open_view_record
+from crossfeed.cluster.coordinator.commits.group_store import GroupStore, open_group_record
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
 from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
-from crossfeed.cluster.coordinator.steps.attempts import PlannedVersion, VersionChain
-from crossfeed.cluster.coordinator.steps.scheduling import Schedule
+from crossfeed.cluster.coordinator.steps.attempts import VersionChain
+from crossfeed.cluster.coordinator.steps.version_planner import PlannedStep, PlannedVersion, VersionPlanner
 from crossfeed.cluster.transport.messages import ReplicaId, StepDone
-from crossfeed.config.pipeline import ClusterConfig, Config
+from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import split_partitions
@@ -64,22 +62,21 @@ class GatedStore(LocalObjectStore):
 def commit_two_versions(storage, run=asyncio.run, membership=None, replicas=None):
     compile_kernels()
     membership = membership or Membership(RANGE_COUNT, 0, 0.0)
-    record = open_view_record(storage, read_view_snapshot(storage.metadata), DEFINITION, 1)
-    store = ViewStore(storage, record, DEFINITION.plan, membership)
+    record = open_group_record(storage, read_view_snapshot(storage.metadata), 1, 1)
+    store = GroupStore(storage, record, "view", membership)
     worker = Worker(SimpleNamespace(request=storage.objects.run_step), None)
     chain = VersionChain(
         store,
         replicas or ReplicaSet(DEFINITION, membership),
         [ReplicaState(worker, ReplicaId(1, RANGE_COUNT, index), 0, False) for index in range(RANGE_COUNT)],
-        AccessController(DEFINITION, membership, Config.model_construct(sources={})),
+        VersionPlanner(builds=None),
         StragglerDetector(membership),
         ClusterConfig(),
         BuildState(),
     )
 
     def plan_version(parent):
-        schedule = Schedule([], replace(parent, version=(parent.version or 0) + 1))
-        return PlannedVersion(schedule, [StepAccess({}, {})])
+        return PlannedVersion([PlannedStep()], parent)
 
     async def plan_successor(parent):
         return plan_version(parent) if parent.version == 1 else None
@@ -94,7 +91,7 @@ def create_storage(directory, failing_part=None):
 
 def test_successor_runs_during_the_commit_and_small_shares_are_bundled(tmp_path):
     commit_two_versions(storage := create_storage(tmp_path))
-    objects, record = storage.objects, read_view_snapshot(storage.metadata).records[1]
+    objects, record = storage.objects, read_view_snapshot(storage.metadata).groups[1]
     first, second = objects.requests[0], objects.requests[-1]
     assert (second.base, second.committed_sequence) == (first.target, 0)
     assert (record.version, record.manifest) == (2, second.target)
@@ -106,12 +103,12 @@ def test_successor_runs_during_the_commit_and_small_shares_are_bundled(tmp_path)
     assert read_manifest(objects, record.manifest, known=read_manifest(objects, first.target)) == manifest
 
 
-@pytest.mark.parametrize(("failing_part", "expected_version"), [("commit", None), ("successor", 1)])
+@pytest.mark.parametrize(("failing_part", "expected_version"), [("commit", 0), ("successor", 1)])
 def test_failure_discards_only_the_later_versions(tmp_path, failing_part, expected_version):
     storage = create_storage(tmp_path, failing_part)
     with pytest.raises(TransientError):
         commit_two_versions(storage)
-    assert read_view_snapshot(storage.metadata).records[1].version == expected_version
+    assert read_view_snapshot(storage.metadata).groups[1].version == expected_version
 
 
 def test_cancellation_does_not_wait_for_a_blocked_commit(tmp_path):
@@ -179,4 +176,4 @@ def test_successor_leaves_a_worker_that_was_demoted_during_its_parent(tmp_path):
         commit_two_versions(
             storage, lambda chain: asyncio.run(asyncio.wait_for(chain, 30)), membership, replicas
         )
-    assert read_view_snapshot(storage.metadata).records[1].version == 1
+    assert read_view_snapshot(storage.metadata).groups[1].version == 1

@@ -32,7 +32,7 @@ class Driver:
         self._attempt_number = 0
 
     def create_replica(self):
-        return Replica(ReplicaId(1, 1, 0), PLAN, self.store)
+        return Replica(ReplicaId(1, 1, 0), [PLAN], self.store)
 
     def run_version(self, replica, steps, is_committed=True, base=None):
         """Each of `steps` maps ids to values. `base` may be uncommitted. Return the target and its layers."""
@@ -141,7 +141,7 @@ def test_replica_is_not_ready_again_while_it_cannot_write_objects(tmp_path):
             super().put(name, data)
 
     driver, is_read_only = Driver(tmp_path), False
-    replica = Replica(ReplicaId(1, 1, 0), PLAN, ReadOnlyStore(tmp_path))
+    replica = Replica(ReplicaId(1, 1, 0), [PLAN], ReadOnlyStore(tmp_path))
     driver.run_version(replica, [{1: 0}])
     is_read_only = True
     with pytest.raises(TransientError, match="access denied"):

@@ -15,7 +15,7 @@ from crossfeed.storage.layers import LayerFold, LayerWriter, PieceKind
 from crossfeed.storage.manifest import read_manifest
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.storage.records import ViewRecord, get_view_key, read_view_snapshot
+from crossfeed.storage.records import get_view_key, read_view_snapshot
 
 
 def run_verify(config_path, *options):
@@ -31,7 +31,7 @@ class StoredRows:
         self._storage, self._relation = open_storage(load_config(config_path)), relation
         views = read_view_snapshot(self._storage.metadata)
         definition = [item for item in views.catalog.definitions if item.name == "freight"][-1]
-        self._record = views.records[definition.build]
+        self._record = views.groups[definition.group]
         self._stored_names = build_layouts(definition.plan)[relation].stored_names
         self._manifest = read_manifest(self._storage.objects, self._record.manifest)
         fold = LayerFold(self._storage.objects, self._manifest.layers, relation, PartitionRange())
@@ -48,11 +48,11 @@ class StoredRows:
         """Commit a layer that deletes and inserts the given tables of rows."""
         record, objects = self._record, self._storage.objects
         attempt = Attempt(record.epoch, 10**6 + record.manifest.sequence)
-        writer = LayerWriter(objects, attempt.get_object_name(record.build, "rows"), PartitionRange())
+        writer = LayerWriter(objects, attempt.get_object_name(record.group, "rows"), PartitionRange())
         key_names = [PARTITION_COLUMN, *get_key_names(self.rows.schema)]
         writer.add_tables(self._relation, PieceKind.DELETED, [rows.select(key_names) for rows in deleted])
         writer.add_tables(self._relation, PieceKind.INSERTED, inserted)
-        name = attempt.get_object_name(record.build, "manifest")
+        name = attempt.get_object_name(record.group, "manifest")
         manifest = self._manifest.append_layers(objects, name, [writer.finish()])
         updated = msgspec.structs.replace(record, manifest=manifest.head)
-        OwnedRecord.acquire(self._storage.metadata, get_view_key(record.build), ViewRecord, lambda _: updated)
+        OwnedRecord.acquire(self._storage.metadata, get_view_key(record.group), dict, lambda _: updated)

@@ -4,7 +4,7 @@ import json
 import signal
 import subprocess
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import suppress
 
 import psycopg
@@ -137,6 +137,7 @@ class Shop:
     def __init__(self, url, directory):
         self.url = self.source_url = url
         self.views = {}
+        self.view_settings = defaultdict(str)  # By view name, further lines of its section.
         self.pipeline = ObservedPipeline(directory / "crossfeed.toml")
 
     def execute(self, sql):
@@ -146,7 +147,8 @@ class Shop:
 
     def write_config(self):
         text = f'[storage]\nurl = "data"\n[sources.shop]\ntype = "postgres"\nurls = ["{self.source_url}"]\n'
-        text += "".join(f"[views.{name}]\nsql = {json.dumps(sql)}\n" for name, sql in self.views.items())
+        for name, sql in self.views.items():
+            text += f"[views.{name}]\nsql = {json.dumps(sql)}\n{self.view_settings[name]}\n"
         self.pipeline.config_path.write_text(text)
 
     def set_views(self, **views):

@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from crossfeed.catalog.digests import compute_sql_digest
 from crossfeed.catalog.outdated_plans import has_outdated_plan
-from crossfeed.catalog.reconciliation import compute_sql_digest, reconcile_catalog
+from crossfeed.catalog.reconciliation import reconcile_catalog
 from crossfeed.config.loader import load_config
 from crossfeed.model.types import SourceType
 from crossfeed.storage.owned_record import OwnedRecord

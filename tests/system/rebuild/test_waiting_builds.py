@@ -3,7 +3,7 @@
 import psycopg
 from msgspec.structs import replace
 
-from crossfeed.catalog.reconciliation import compute_sql_digest
+from crossfeed.catalog.digests import compute_sql_digest
 from crossfeed.config.loader import load_config
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import open_storage

@@ -10,7 +10,7 @@ from contextlib import contextmanager
 
 from msgspec.structs import replace
 
-from crossfeed.catalog.reconciliation import find_reconfigured_mirrors
+from crossfeed.catalog.digests import find_reconfigured_mirrors
 from crossfeed.catalog.source_catalog import merge_tables
 from crossfeed.cluster.capture.backfill import BackfillError
 from crossfeed.cluster.capture.counters import CaptureTotals

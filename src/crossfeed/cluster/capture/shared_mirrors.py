@@ -71,7 +71,8 @@ class SharedMirrors:
         plan, manifest, mirror = self._mirrors[index]
         yield mirror.table.arrow_schema.empty_table()
         batches = read_mirror_rows(self._store, plan, manifest, mirror.name, partitions)
-        yield from (batch[self._shard] for batch in batches if self._shard in batch)
+        names = mirror.table.arrow_schema.names  # A shared mirror may store more columns than it maintains.
+        yield from (batch[self._shard].select(names) for batch in batches if self._shard in batch)
 
     def _merge_range(self, partitions: PartitionRange) -> tuple[pa.Table, pa.Table]:
         """Return the agreed rows, and the other keys."""

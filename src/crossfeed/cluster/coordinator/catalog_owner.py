@@ -15,10 +15,15 @@ from msgspec.structs import replace
 from crossfeed.catalog.damaged_builds import read_damaged_builds, replace_damaged_builds
 from crossfeed.catalog.outdated_plans import PLANNER_VERSION
 from crossfeed.catalog.position_scopes import assign_position_scopes
-from crossfeed.catalog.reconciliation import is_planned_from, prune_catalog, reconcile_catalog
+from crossfeed.catalog.reconciliation import (
+    add_stored_views,
+    is_planned_from,
+    prune_catalog,
+    reconcile_catalog,
+)
 from crossfeed.catalog.table_growth import find_outgrown_builds
 from crossfeed.cluster.configuration.reload import ConfigWatcher
-from crossfeed.cluster.coordinator.builds.maintainer import Builds
+from crossfeed.cluster.coordinator.builds.registry import Builds
 from crossfeed.cluster.runtime.node import RepeatedErrorLog
 from crossfeed.config.definitions import check_url_is_known, extract_definitions, merge_definitions
 from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, FencedError, TransientError
@@ -50,7 +55,7 @@ class CatalogOwner:
         views = read_view_snapshot(storage.metadata)
         self._record = OwnedRecord(storage.metadata, CATALOG_KEY, views.catalog, views.catalog_revision)
         config = watcher.adopt_definitions(views.catalog.applied)
-        if (catalog := assign_position_scopes(views.catalog, config)) != views.catalog:
+        if (catalog := add_stored_views(assign_position_scopes(views.catalog, config))) != views.catalog:
             self._record.write(catalog)  # After an upgrade. A pending build must not open without its scopes.
         self._first_request = self._create_first_request()
 
@@ -66,8 +71,8 @@ class CatalogOwner:
         """Keep the catalog in line with the requests, the sources' schemas and the builds' progress."""
 
         def get_views() -> ViewSnapshot:
-            return ViewSnapshot(
-                self.catalog, {build: item.store.record for build, item in builds.maintainers.items()}
+            return ViewSnapshot.from_groups(
+                self.catalog, {group: item.store.record for group, item in builds.maintainers.items()}
             )
 
         tried_inputs, retry_at = None, 0.0
@@ -124,7 +129,7 @@ class CatalogOwner:
         newest = {item.name: item for item in self.catalog.definitions if not item.is_removed}
         return any(
             name not in newest or newest[name].is_frozen or newest[name].planner_version < PLANNER_VERSION
-            for name in self._watcher.config.views
+            for name in self._watcher.config.served_views
         )
 
     def _reconcile(

@@ -8,11 +8,12 @@ from dataclasses import replace
 from crossfeed.cluster.configuration.apply import apply_coordinator_file
 from crossfeed.cluster.configuration.reload import ConfigWatcher
 from crossfeed.cluster.configuration.settings_check import relay_settings_requests
-from crossfeed.cluster.coordinator.builds.maintainer import Builds, ViewMaintainer
+from crossfeed.cluster.coordinator.builds.maintainer import GroupMaintainer
+from crossfeed.cluster.coordinator.builds.registry import Builds
 from crossfeed.cluster.coordinator.builds.upgrades import request_upgrade_repairs
 from crossfeed.cluster.coordinator.catalog_owner import CatalogOwner
+from crossfeed.cluster.coordinator.commits.group_store import GroupStore, open_group_record
 from crossfeed.cluster.coordinator.commits.history_cleanup import delete_earlier_eras, delete_old_copies
-from crossfeed.cluster.coordinator.commits.view_store import ViewStore, open_view_record
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.query_nodes import QueryNodeCoordinator
 from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
@@ -52,7 +53,6 @@ from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.records import (
     VIEW_RECORD_PREFIX,
     Catalog,
-    ViewDefinition,
     get_view_key,
     is_migration_pending,
     read_view_snapshot,
@@ -148,10 +148,10 @@ class _ActiveCoordinator:
         while True:
             self._builds.update_single_range_limit()
             self._builds.metadata_error = self._lease.get_renewal_error() or metadata.object_store_error
-            builds = list(self._builds.maintainers)
-            for start in range(0, len(builds) or 1, _REPORTS_PER_INTERVAL):
-                for build in self._builds.maintainers.keys() & builds[start : start + _REPORTS_PER_INTERVAL]:
-                    self._builds.maintainers[build].publish_report()
+            groups = list(self._builds.maintainers)
+            for start in range(0, len(groups) or 1, _REPORTS_PER_INTERVAL):
+                for group in self._builds.maintainers.keys() & groups[start : start + _REPORTS_PER_INTERVAL]:
+                    self._builds.maintainers[group].publish_reports()
                 await asyncio.sleep(_REPORT_INTERVAL)
 
     async def _fail_if_partitioned_from_workers(self) -> None:
@@ -169,54 +169,52 @@ class _ActiveCoordinator:
         They start together, so that a build never misses its predecessor or its origin builds.
         """
 
-        def open_stores() -> list[ViewStore]:
+        def open_stores() -> list[GroupStore]:
             views = read_view_snapshot(self._storage.metadata)
 
-            def open_store(definition: ViewDefinition) -> ViewStore:
-                record = open_view_record(self._storage, views, definition, self._lease.epoch)
-                manifest = self._known_manifests.pop(definition.build, None)
-                store = ViewStore(self._storage, record, definition.plan, self._membership, manifest)
+            def open_store(group: int) -> GroupStore:
+                record = open_group_record(self._storage, views, group, self._lease.epoch)
+                first, manifest = next(iter(groups[group].values())), self._known_manifests.pop(group, None)
+                store = GroupStore(
+                    self._storage, record, first.group_name or first.name, self._membership, manifest
+                )
                 if isinstance(store.load_error, ObjectStoreError):
                     raise store.load_error  # A standby may be able to reach the store.
                 if store.load_error:
-                    check_marker(self._storage)  # Otherwise only this view stops.
+                    check_marker(self._storage)  # Otherwise only this group stops.
                 return store
 
             return list(map_in_threads(open_store, added, _OPEN_THREAD_COUNT))
 
-        maintainers = self._builds.maintainers
-        definitions = {item.build: item for item in self._catalog.definitions}
-        added = [definitions[build] for build in definitions.keys() - maintainers.keys()]
-        stopped = [self._running.pop(build) for build in maintainers.keys() - definitions.keys()]
-        for task in stopped:
-            task.cancel()
-        maintainers = {build: item for build, item in maintainers.items() if build in definitions}
-        for build, maintainer in maintainers.items():
-            if maintainer.definition.plan != definitions[build].plan:
-                maintainer.store.update_plan(definitions[build].plan)
-            maintainer.set_definition(definitions[build])
+        groups, revision = self._catalog.collect_groups(), self._catalog_owner.revision
+        added = list(groups.keys() - self._builds.maintainers.keys())
+        for group in self._builds.maintainers.keys() - groups.keys():
+            self._running.pop(group).cancel()
+        maintainers = {group: item for group, item in self._builds.maintainers.items() if group in groups}
+        for group, maintainer in maintainers.items():
+            maintainer.set_definitions(groups[group])
         self._builds.set_maintainers(maintainers)
-        self._membership.set_catalog_revision(self._catalog_owner.revision)
+        self._membership.set_catalog_revision(revision)
         stores = await asyncio.to_thread(open_stores)
-        started = {d.build: ViewMaintainer(d, s, self._builds) for d, s in zip(added, stores, strict=True)}
+        started = {g: GroupMaintainer(groups[g], s, self._builds) for g, s in zip(added, stores, strict=True)}
         self._builds.set_maintainers(maintainers | started)
-        self._running |= {build: tasks.create_task(item.run()) for build, item in started.items()}
-        tasks.create_task(self._delete_removed_builds())
+        self._running |= {group: tasks.create_task(item.run()) for group, item in started.items()}
+        tasks.create_task(self._delete_removed_groups())
 
     def _release_unknown_replicas(self) -> None:
-        builds = {definition.build for definition in self._catalog.definitions}
+        groups = self._catalog.collect_groups()
         for worker in self._membership.workers:
-            for replica_id in [item for item in worker.replica_ids if item.build not in builds]:
+            for replica_id in [item for item in worker.replica_ids if item.build not in groups]:
                 worker.release_replica(replica_id)
 
-    async def _delete_removed_builds(self) -> None:
-        """Delete the records and objects of builds that have left the catalog. None ever returns to it."""
+    async def _delete_removed_groups(self) -> None:
+        """Delete the records and objects of groups that have left the catalog. None ever returns to it."""
         catalog = self._catalog
-        removed = set(range(1, catalog.next_build)) - {definition.build for definition in catalog.definitions}
+        removed = set(range(1, catalog.next_build)) - catalog.collect_groups().keys()
 
-        def delete_builds() -> None:
-            for build in removed & read_view_snapshot(self._storage.metadata).records.keys():
-                self._storage.metadata.delete(get_view_key(build))
+        def delete_groups() -> None:
+            for group in removed & read_view_snapshot(self._storage.metadata).groups.keys():
+                self._storage.metadata.delete(get_view_key(group))
             names = self._storage.objects.list_names(VIEW_RECORD_PREFIX)
             names = [name for name in names if not is_view_object_of_earlier_era(name, self._storage.era)]
             prefixes = set(map(get_view_key, removed))
@@ -226,7 +224,7 @@ class _ActiveCoordinator:
         while True:
             await asyncio.sleep(delay)
             try:
-                return await asyncio.to_thread(delete_builds)
+                return await asyncio.to_thread(delete_groups)
             except TransientError as error:
                 delay = min(2 * delay, _MAX_DELETION_DELAY)
                 _logger.warning("retrying the deletion of removed views' objects in %d s: %s", delay, error)

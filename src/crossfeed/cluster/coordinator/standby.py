@@ -20,7 +20,7 @@ _CONNECTOR_LOAD_DELAY = 5.0
 
 
 class Standby:
-    """Notices when the active coordinator exits, and keeps recent `manifests`, by build."""
+    """Notices when the active coordinator exits, and keeps recent `manifests`, by group."""
 
     def __init__(self, node: Node) -> None:
         self.manifests: dict[int, Manifest] = {}
@@ -83,8 +83,8 @@ class Standby:
         def read_manifests() -> dict[int, Manifest]:
             storage = self._node.storage
             return {
-                build: read_manifest(storage.objects, record.manifest, known=self.manifests.get(build))
-                for build, record in read_view_snapshot(storage.metadata).records.items()
+                group: read_manifest(storage.objects, record.manifest, known=self.manifests.get(group))
+                for group, record in read_view_snapshot(storage.metadata).groups.items()
             }
 
         while True:

@@ -140,7 +140,7 @@ def _reset_records(storage: PipelineStorage, record: HistoryRecord) -> None:
 
     def remove_builds(stored: Catalog | None) -> Catalog:
         catalog = stored or Catalog()
-        return replace(catalog, definitions=(), next_build=max(catalog.next_build, last_build + 1))
+        return replace(catalog.replace_builds(()), next_build=max(catalog.next_build, last_build + 1))
 
     OwnedRecord.acquire(metadata, CATALOG_KEY, Catalog, remove_builds)
     for key in [*metadata.get_prefix(VIEW_RECORD_PREFIX), *metadata.get_prefix(SERVING_PREFIX)]:

@@ -13,7 +13,7 @@ from crossfeed.model.hot_keys import HotKeyReport
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
 from crossfeed.model.positions import LogOffset, Position
-from crossfeed.model.row_errors import NO_ERRORS, ViewErrors
+from crossfeed.model.row_errors import ViewErrors
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.status import EgressTotal, SnapshotId, ViewStatus
 from crossfeed.storage.encoding import Extent
@@ -25,7 +25,7 @@ from crossfeed.storage.serving_records import QueryShard
 
 
 class ReplicaId(NamedTuple):
-    """One of the `range_count` partition ranges of a view's build."""
+    """One of the `range_count` partition ranges of a group. `build` is the number of the group."""
 
     build: int
     range_count: int
@@ -38,8 +38,8 @@ class Attempt(NamedTuple):
     epoch: int
     number: int
 
-    def get_object_name(self, build: int, suffix: str) -> str:
-        return f"{get_view_key(build)}/{self.epoch}-{self.number}-{suffix}"
+    def get_object_name(self, group: int, suffix: str) -> str:
+        return f"{get_view_key(group)}/{self.epoch}-{self.number}-{suffix}"
 
     @staticmethod
     def is_object_name(name: str) -> bool:
@@ -249,6 +249,12 @@ class ViewReport(_Message, frozen=True):
     access: tuple[AccessReport, ...] = ()
 
 
+class GroupReport(_Message, frozen=True):
+    """The reports of all views of a shared group, from one commit."""
+
+    reports: list[ViewReport]
+
+
 class QueryNodeReport(_Message, frozen=True):
     """A query node's state, which it sends whenever that changes. The dictionaries are by build.
 
@@ -333,11 +339,15 @@ class FragmentDone(_Message, frozen=True):
 
 
 class SynchronizeReplica(_Message, frozen=True):
-    """Create the replica if necessary, end any step that it is running, and bring it to `head`."""
+    """Create the replica if necessary, end any step that it is running, and bring it to `head`.
+
+    `plans` are those of the group's `plan_revision`. They are empty if the replica should have them already.
+    """
 
     replica_id: ReplicaId
-    plan: Plan
+    plans: tuple[Plan, ...]
     head: ManifestRef
+    plan_revision: int = 0
 
 
 class ReleaseReplica(_Message, frozen=True):
@@ -366,6 +376,8 @@ class RunStep(_Message, frozen=True):
         committed_sequence: That of the newest committed manifest, if `base` is not committed yet.
         max_deferred_size: The largest share of a layer that the range may leave to the sender to write.
         row_slice: An index and a count of equal slices. Only that slice of each of `reads` is the input.
+        plan_revision: That of the plans which the replica must have.
+        narrowed_tables: By the name of a mirror, the columns that are still captured. The others become NULL.
     """
 
     replica_id: ReplicaId
@@ -380,6 +392,8 @@ class RunStep(_Message, frozen=True):
     committed_sequence: int | None = None
     max_deferred_size: int = 0
     row_slice: tuple[int, int] | None = None
+    plan_revision: int = 0
+    narrowed_tables: dict[str, TableSchema] = {}
 
 
 class MirrorActivity(msgspec.Struct, frozen=True, array_like=True):
@@ -395,15 +409,16 @@ class MirrorActivity(msgspec.Struct, frozen=True, array_like=True):
 class StepDone(_Message, frozen=True):
     """The range's share of the step's layer, which is durable unless it is in `deferred_data`.
 
-    See `StepResult` for the other fields.
+    See `StepResult` for the other fields. `errors` omits the views that have none.
     """
 
     pieces: Layer
     next_row_id: int
     mirrors: dict[str, MirrorActivity] = {}
     hot_key_reports: dict[str, HotKeyReport] = {}
-    errors: ViewErrors = NO_ERRORS
+    errors: dict[str, ViewErrors] = {}
     deferred_data: bytes = b""
+    watermarks: dict[str, int] = {}
 
 
 class RunGroupStep(_Message, frozen=True):
@@ -519,6 +534,7 @@ Message = (
     | GatewayReport
     | ServedReport
     | ViewReport
+    | GroupReport
     | QueryNodeReport
     | ShardAssignment
     | RetainSnapshots

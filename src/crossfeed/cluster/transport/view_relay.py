@@ -8,7 +8,6 @@ such a one, so snapshots are ordered by the store's revisions. In any doubt, cap
 """
 
 import asyncio
-import dataclasses
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -18,8 +17,6 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.transport.messages import ReadViews, ViewsRead
 from crossfeed.model.errors import TransientError
-from crossfeed.model.row_errors import NO_ERRORS
-from crossfeed.model.stored_view import StoredView
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.records import (
     Cursor,
@@ -40,8 +37,7 @@ class _Reading(NamedTuple):
 
 
 def _read_store(metadata: MetadataStore) -> _Reading:
-    views = read_view_snapshot(metadata)
-    views = dataclasses.replace(views, records={build: item.latest for build, item in views.records.items()})
+    views = read_view_snapshot(metadata).select_mirror_sets()
     return _Reading(views, max([views.catalog_revision, *views.record_revisions.values()]))
 
 
@@ -103,14 +99,11 @@ def _select_shard(record: ViewRecord, shard_id: ShardId) -> ViewRecord:
 
     return replace(
         record,
-        stored_view=StoredView.from_flat_relation("", 0, ()),
-        errors=NO_ERRORS,
         loaded_chunk_counts={},
         previewed_sequences={},
         mirror_sizes={},
         path_reasons={},
         cursors=select_cursors(record.cursors),
-        hot_keys={},
         initial_copies={
             name: replace(initial_copy, segment_counts=(), cursors=select_cursors(initial_copy.cursors))
             for name, initial_copy in record.initial_copies.items()

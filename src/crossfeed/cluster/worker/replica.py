@@ -1,5 +1,6 @@
-"""A dataflow, tied to the stored versions of its view."""
+"""A dataflow, tied to the stored versions of its group."""
 
+import dataclasses
 from collections import defaultdict
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import contextmanager
@@ -20,11 +21,12 @@ from crossfeed.cluster.worker.lookups import Request, StepLookups
 from crossfeed.cluster.worker.segment_reader import SegmentReader
 from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.distribution.routing import Channel
-from crossfeed.model.changes import Changes, concatenate_changes
+from crossfeed.model.changes import Changes, add_null_columns, concatenate_changes
 from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, TransientError
 from crossfeed.model.partitions import split_partitions
 from crossfeed.model.plan import Plan
+from crossfeed.model.row_errors import NO_ERRORS
 from crossfeed.model.spans import record_wait
 from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, prefetch_layers
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
@@ -37,7 +39,7 @@ def _slice_changes(changes: Changes, index: int, count: int) -> Changes:
 
 
 class Replica:
-    """One partition range of a view. For use by one thread at a time.
+    """One partition range of a group. For use by one thread at a time.
 
     The coordinator never announces a commit. The replica keeps the results of attempts as uncommitted
     versions, numbered like their manifests, and learns their outcome from the manifest that it must next
@@ -45,23 +47,35 @@ class Replica:
     """
 
     def __init__(
-        self, replica_id: ReplicaId, plan: Plan, store: ObjectStore, segments: SegmentReader | None = None
+        self,
+        replica_id: ReplicaId,
+        plans: Sequence[Plan],
+        store: ObjectStore,
+        segments: SegmentReader | None = None,
     ) -> None:
         self._segments = segments or SegmentReader(store)
         self._id = replica_id
-        self._plan = plan
+        self._plans, self._plan_revision = plans, 0
+        self._has_new_plans = False
         self._store = store
         self._ranges = split_partitions(replica_id.range_count)
         self._range = self._ranges[replica_id.range_index]
-        self._tables = {mirror.name: mirror.table for mirror in plan.mirrors}
         self._dataflow = self._create_dataflow()
         self._versions = [ManifestRef()]  # Those that the dataflow can return to, oldest first.
         self._open_version: ManifestRef | None = None  # Its steps so far have succeeded, and more may follow.
         self._probe_prefix: str | None = None
         self.has_run_last_version = False
 
-    def synchronize(self, head: ManifestRef) -> None:
-        """Reach the committed `head`: by commit or rollback, by reading newer layers, or by a full load."""
+    def synchronize(self, head: ManifestRef, plans: Sequence[Plan] = (), plan_revision: int = 0) -> None:
+        """Reach the committed `head`: by commit or rollback, by reading newer layers, or by a full load.
+
+        The replica's own versions have no rows of the relations that `plans` add, since the coordinator
+        commits a `plan_revision` before it sends its first step.
+        """
+        if plans and (plan_revision != self._plan_revision or not self._plans):
+            self._plans, self._plan_revision, self._has_new_plans = plans, plan_revision, True
+        if plan_revision != self._plan_revision or not self._plans:
+            raise TransientError(f"the replica lacks the plans of revision {plan_revision}")
         with self._clear_after_internal_error():
             self._probe_store()
             self._reach_manifest(head, head.sequence)
@@ -111,6 +125,10 @@ class Replica:
             start, layers = read_added_layers(self._store, head, self._versions, self._range)
             self._dataflow.roll_back(start.sequence)
             del self._versions[self._versions.index(start) + 1 :]
+            if self._has_new_plans:
+                self._commit_versions(start.sequence)
+                self._dataflow.set_plans(self._plans)
+                self._has_new_plans = False
             if layers:
                 self._apply_layers(layers)
             if head != start:
@@ -131,6 +149,8 @@ class Replica:
             del self._versions[0]
 
     def _run_rounds(self, request: RunStep) -> Generator[Request, Any, StepDone]:
+        if request.plan_revision != self._plan_revision or self._has_new_plans:
+            raise TransientError(f"the replica lacks the plans of revision {request.plan_revision}")
         if request.step_index == 0:
             committed = request.committed_sequence
             self._reach_manifest(request.base, request.base.sequence if committed is None else committed)
@@ -158,7 +178,8 @@ class Replica:
                 result.lookups[name] + lookups.totals[name] if name in result.lookups else None,
                 lookups.next_page_tokens[name],
             )
-            for name in self._tables.keys() & {*result.deltas, *result.lookups}
+            for name in {*result.deltas, *result.lookups}
+            if self._dataflow.layouts[name].table
             for delta in [result.deltas.get(name) or Delta.from_tables([], [])]
         }
         with record_wait("object writes"):
@@ -169,14 +190,16 @@ class Replica:
             result.next_row_id,
             mirrors,
             result.hot_key_reports,
-            result.errors[self._plan.view.name],
+            {name: errors for name, errors in result.errors.items() if errors != NO_ERRORS},
             data,
+            result.watermarks,
         )
         self._open_version, self.has_run_last_version = request.target, True
         return done
 
     def _create_dataflow(self) -> Dataflow:
-        return Dataflow([self._plan], self._ranges, self._id.range_index)
+        self._has_new_plans = False
+        return Dataflow(self._plans, self._ranges, self._id.range_index)
 
     def _read_inputs(self, request: RunStep) -> dict[Channel, Changes]:
         parts = defaultdict(list)
@@ -186,7 +209,14 @@ class Replica:
         if request.row_slice:
             all_changes = [_slice_changes(changes, *request.row_slice) for changes in all_changes]
         for (channel, _), changes in zip(request.reads, all_changes, strict=True):
-            parts[channel].append(changes.conform_to(self._tables[channel[0]]))
+            table = self._dataflow.layouts[channel[0]].table
+            assert table is not None
+            if narrowed := request.narrowed_tables.get(channel[0]):
+                changes = changes.conform_to(narrowed)
+                changes = dataclasses.replace(
+                    changes, rows=add_null_columns(changes.rows, table.arrow_schema)
+                )
+            parts[channel].append(changes.conform_to(table))
         return {channel: concatenate_changes(channel_parts) for channel, channel_parts in parts.items()}
 
     def _fold_layers(self, layers: Sequence[Layer]) -> Iterator[tuple[str, LayerFold]]:

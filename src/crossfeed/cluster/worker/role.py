@@ -158,11 +158,13 @@ class _Worker:
 
     async def _synchronize_replica(self, request: SynchronizeReplica) -> None:
         if request.replica_id not in self._replicas:
-            replica = Replica(request.replica_id, request.plan, self._node.storage.objects, self._segments)
+            replica = Replica(request.replica_id, (), self._node.storage.objects, self._segments)
             self._replicas[request.replica_id] = _HostedReplica(replica)
         hosted = self._replicas[request.replica_id]
         hosted.supersede_request()
-        synchronize = functools.partial(hosted.replica.synchronize, request.head)
+        synchronize = functools.partial(
+            hosted.replica.synchronize, request.head, request.plans, request.plan_revision
+        )
         if os.cpu_count() == 1:  # A standby would otherwise take half of the core from the running ranges.
             await hosted.call(self._background_lock, _call_at_low_priority, synchronize)
         else:

@@ -19,7 +19,7 @@ from crossfeed.model.errors import TransientError
 from crossfeed.model.status import ViewStatus
 from crossfeed.serving.context import SnapshotConfirmation
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, QueryNodeClient
-from crossfeed.serving.store.build_reports import BuildReports, build_unserved_status
+from crossfeed.serving.store.build_reports import BEHIND_GROUP_CAUSE, BuildReports, build_unserved_status
 from crossfeed.serving.store.database import (
     list_snapshot_ids,
     select_served_builds,
@@ -33,12 +33,11 @@ from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot
 from crossfeed.storage.serving_records import (
     DIRECTORY_KEY,
-    SERVED_RECORD_PREFIX,
     SERVING_PREFIX,
     UPPER_BOUNDS_KEY,
     ServingDirectory,
     VersionRanks,
-    get_served_key,
+    decode_served_records,
 )
 
 _POLL_INTERVAL = 0.2
@@ -132,7 +131,7 @@ class ServedViews:
                 shard = self._client.find_unreachable_shard()
                 link_problem = f"no query node of {shard} replies to the gateway" if shard else None
                 try:
-                    directory = await asyncio.to_thread(self._update_views, dict(self._builds), link_problem)
+                    directory = await asyncio.to_thread(self._swap_views, dict(self._builds), link_problem)
                 except TransientError as error:
                     _logger.debug("cannot read the served versions: %s", error)
                     self.refresh_error = error
@@ -141,14 +140,14 @@ class ServedViews:
                     self._client.set_nodes(directory.nodes)
                     self._client.pins[self] = list_snapshot_ids(self._database.get_latest_views())
 
+    def _swap_views(self, builds: Mapping[int, BuildReports], link_problem: str | None) -> ServingDirectory:
+        with self._database.publish_together():
+            return self._update_views(builds, link_problem)
+
     def _update_views(self, builds: Mapping[int, BuildReports], link_problem: str | None) -> ServingDirectory:
         read_entries = partial(self._metadata.get_prefix, SERVING_PREFIX)
         entries = self._guard.read_current_records(read_entries) if self._guard else read_entries()
-        stored = {
-            key: msgspec.msgpack.decode(entry.value, type=ViewRecord)
-            for key, entry in entries.items()
-            if key.startswith(SERVED_RECORD_PREFIX)
-        }
+        stored = decode_served_records(entries)
         if self._guard:
             self._guard.check_versions(self._served.values(), stored.values())
         if entry := entries.get(UPPER_BOUNDS_KEY):
@@ -166,8 +165,13 @@ class ServedViews:
         records: dict[str, list[ViewRecord]] = defaultdict(list)
         for item in builds.values():
             records[item.report.record.name].append(item.report.record)
+        group_versions = {
+            r.group: r.group_version for r in sorted(stored.values(), key=lambda r: r.group_version)
+        }
         for name, build in newest_builds.items():
-            served, problem = stored.get(get_served_key(name)), directory.problems.get(name)
+            served, problem = stored.get(name), directory.problems.get(name)
+            if served and served.group_version < group_versions[served.group]:
+                problem = problem or BEHIND_GROUP_CAUSE
             newest = builds.get(build)
             pending = (
                 newest.build_pending_status(problem, records[name])

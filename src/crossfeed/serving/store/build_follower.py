@@ -59,12 +59,12 @@ class BuildFollower(BuildReports):
         self._replica: TableReplica | None = None
         self._is_exposed = False
 
-    def update_hidden_table(self) -> bool:
-        """Bring the hidden table to the newest record. Return whether it is ready to be exposed.
+    def update_hidden_table(self, record: ViewRecord | None = None) -> bool:
+        """Bring the hidden table to `record`, or the newest one. Return whether it is ready to be exposed.
 
         It is not after a full load or a long catch-up, because more has been committed meanwhile.
         """
-        record, is_caught_up = self.report.record, False
+        record, is_caught_up = record or self.report.record, False
         if self._replica and self._replica.is_reload_faster(record):
             self.drop_table()
         try:
@@ -92,10 +92,19 @@ class BuildFollower(BuildReports):
         self._replica, self._is_exposed = None, False
         self.checkpoint.remove()
 
-    def update_served_table(self) -> bool:
-        """Apply the next record to the exposed table. Return false if that takes a full load."""
+    def show_record(self, record: ViewRecord) -> bool:
+        """Serve `record` from the loaded table, which may be hidden. Return false if that takes a load."""
+        if self._is_exposed:
+            return self.update_served_table(record)
+        self.update_hidden_table(record)
+        if self._replica and not self.errors.message:
+            self.expose_hidden_table()
+        return self._is_exposed
+
+    def update_served_table(self, record: ViewRecord | None = None) -> bool:
+        """Apply `record`, or the next one, to the exposed table. Return false if that takes a full load."""
         assert self.served is not None
-        record = self._take_next_record(self.served)
+        record = record or self._take_next_record(self.served)
         if self._replica and self._replica.table.is_damaged:
             self.drop_table()
         if not (self._replica and self._is_exposed):

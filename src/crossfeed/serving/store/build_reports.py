@@ -15,11 +15,12 @@ from crossfeed.model.status import LOADING_MESSAGE, ShardStatus, SnapshotId, Vie
 from crossfeed.serving.store.view_state import ViewStates
 from crossfeed.storage.records import ViewDefinition, ViewRecord
 
+BEHIND_GROUP_CAUSE = "the rows that are served are behind the other views of its group"
 _COORDINATOR_SILENCE_TIMEOUT = 10.0
 
 
-def get_rank(record: ViewRecord) -> tuple[int, int]:
-    return (record.version or 0, record.manifest.sequence)
+def get_rank(record: ViewRecord) -> tuple[int, int, int]:
+    return (record.version or 0, record.manifest.sequence, record.group_version)
 
 
 def list_published_sources(name: str, records: Iterable[ViewRecord]) -> tuple[str, ...]:
@@ -76,10 +77,10 @@ class BuildReports:
         progress = self.report.message if record.version is None else LOADING_MESSAGE
         message = error or self._find_pipeline_error() or progress
         status = build_unserved_status(record.name, message, [record, *other_records])
-        return replace(status, errors=record.latest.errors)
+        return replace(status, errors=record.latest.errors, group_name=record.group_name)
 
     def build_status(self, record: ViewRecord, error: str | None = None) -> ViewStatus:
-        cause = error or self._find_pipeline_error()
+        cause = error or self._find_pipeline_error() or record.stale_cause
         shards = tuple(
             ShardStatus(
                 *cursor.shard_id,
@@ -97,7 +98,13 @@ class BuildReports:
         )
         snapshot_id = SnapshotId(record.build, record.manifest.sequence)
         return ViewStatus(
-            record.name, record.version, shards, cause, snapshot_id, self.report.record.latest.errors
+            record.name,
+            record.version,
+            shards,
+            cause,
+            snapshot_id,
+            self.report.record.latest.errors,
+            group_name=record.group_name,
         )
 
     def _find_pipeline_error(self) -> str:

@@ -7,7 +7,7 @@
 
 CREATE MACRO get_view_statuses() AS from_json(coalesce(getvariable('status'), '[]'), '[{
     "name": "VARCHAR", "version": "BIGINT", "message": "VARCHAR", "is_published": "BOOLEAN", "now": "DOUBLE",
-    "lagging_before": "DOUBLE", "clock_offset": "DOUBLE",
+    "lagging_before": "DOUBLE", "clock_offset": "DOUBLE", "group_name": "VARCHAR",
     "shards": [{
         "source": "VARCHAR", "shard": "INTEGER", "generation": "BIGINT", "position": "VARCHAR",
         "complete_at": "DOUBLE", "status": "VARCHAR", "message": "VARCHAR", "is_lag_known": "BOOLEAN"
@@ -38,7 +38,8 @@ SELECT v.name AS view_name, if(v.is_published, v.version, NULL) AS version,
         WHEN 'lagging' IN statuses THEN 'lagging' ELSE 'fresh' END AS status,
     if(v.is_published, list_max([postgres_catalog.get_shard_lag(v, s) FOR s IN v.shards]), NULL) AS lag_seconds,
     coalesce(nullif(v.message, ''), [s.source || ': ' || s.message FOR s IN v.shards IF s.message <> ''][1])
-        AS message
+        AS message,
+    coalesce(nullif(v.group_name, ''), v.name) AS group_name
 FROM (SELECT v, [postgres_catalog.get_shard_status(v, s) FOR s IN v.shards] AS statuses
     FROM (SELECT unnest(postgres_catalog.get_view_statuses()) AS v));
 

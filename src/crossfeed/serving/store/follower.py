@@ -12,7 +12,7 @@ import time
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import partial
 from typing import TypeVar
 
@@ -27,6 +27,7 @@ from crossfeed.serving.store.build_follower import BuildFollower
 from crossfeed.serving.store.build_reports import build_unserved_status, mark_stale
 from crossfeed.serving.store.checkpoints import get_checkpoint_name, remove_other_directories
 from crossfeed.serving.store.database import select_served_builds
+from crossfeed.serving.store.group_follower import GroupFollower
 from crossfeed.serving.store.version_bounds import NO_RANK, get_committed_ranks
 from crossfeed.serving.store.view_state import SnapshotScope, ViewState, ViewStates
 from crossfeed.serving.store.view_store import ViewStore
@@ -82,6 +83,7 @@ class Follower:
         self._builds_by_name: dict[str, set[int]] = defaultdict(set)
         self._compute_lock = ComputeLock()
         self._removed_builds: set[int] = set()
+        self._groups: dict[int, GroupFollower] = {}
         self._started_builds: set[int] = set()
         self._record_events: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
         self._view_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -114,7 +116,12 @@ class Follower:
             if self._publish_version and follower.served:
                 follower.backlog.append(report.record)
             follower.receive_report(report)
-            self._record_events[report.record.build].set()
+            self._signal_record(report.record)
+
+    def _signal_record(self, record: ViewRecord) -> None:
+        self._record_events[record.build].set()
+        if group := self._groups.get(record.shared_group):
+            group.has_new_records.set()
 
     def receive_catalog(
         self, view_names: Mapping[int, str], next_build: int, records: Mapping[int, ViewRecord]
@@ -143,7 +150,7 @@ class Follower:
                     self._database, self._objects, record, self._is_only_gateway, self._partitions
                 )
             elif record and self._builds[build].receive_record(record):
-                self._record_events[build].set()
+                self._signal_record(record)
 
     async def read_committed_records(self, metadata: MetadataStore) -> ViewSnapshot:
         """Learn the builds and their newest records from the metadata store."""
@@ -253,7 +260,7 @@ class Follower:
             while not self.is_stopping:
                 for build in self._builds.keys() - self._started_builds:
                     self._started_builds.add(build)
-                    tasks.create_task(self._follow_build(build, self._builds[build]))
+                    tasks.create_task(self._follow_build(build, self._builds[build], tasks))
                 await asyncio.sleep(_BUILD_POLL_INTERVAL)
                 await self._remove_dropped_views()
                 await self._expire_swaps()
@@ -298,7 +305,7 @@ class Follower:
             or any(r.build > build and r.version for r in records)
         )
 
-    async def _follow_build(self, build: int, follower: BuildFollower) -> None:
+    async def _follow_build(self, build: int, follower: BuildFollower, tasks: asyncio.TaskGroup) -> None:
         name, executor = follower.report.record.name, ThreadPoolExecutor(1)
 
         async def call(function: Callable[[], ResultT]) -> ResultT:
@@ -310,10 +317,7 @@ class Follower:
                 if self._is_superseded(build, name):
                     return None
                 result = await call(function)
-                if follower.is_withdrawn:
-                    self._served_ranks.pop(name, None)
-                elif follower.served:
-                    self._served_ranks[name] = (build, follower.served.version or 0)
+                self._update_served_rank(follower)
                 if self._publish_version:
                     await self._publish_version(name)
             await self._notify_confirmations()
@@ -328,6 +332,10 @@ class Follower:
                 is_current = False
                 await change_view(lambda: self._declare_pending_view(follower))
             if not is_current and await call(follower.update_hidden_table):
+                if group := follower.report.record.shared_group:
+                    empty_group = GroupFollower(self._database, self._change_views)
+                    await self._groups.setdefault(group, empty_group).follow_build(follower, tasks)
+                    continue
                 async with self._hold_barrier(name, build):
                     if await call(follower.update_hidden_table):
                         await change_view(follower.expose_hidden_table)
@@ -342,6 +350,29 @@ class Follower:
         self._record_events.pop(build, None)
         self._builds_by_name[name].remove(build)
         executor.shutdown()
+
+    def _update_served_rank(self, follower: BuildFollower) -> None:
+        if follower.is_withdrawn:
+            self._served_ranks.pop(follower.report.record.name, None)
+        elif served := follower.served:
+            self._served_ranks[served.name] = (served.build, served.version or 0)
+
+    async def _change_views(
+        self, followers: list[BuildFollower], function: Callable[[list[BuildFollower]], ResultT]
+    ) -> ResultT:
+        """Call `function` with those of one group's `followers` that are not superseded."""
+        records = {follower: follower.report.record for follower in followers}
+        async with AsyncExitStack() as stack:
+            for record in records.values():
+                await stack.enter_async_context(self._hold_barrier(record.name, record.build))
+            for name in sorted({record.name for record in records.values()}):
+                await stack.enter_async_context(self._view_locks[name])
+            followers = [item for item, r in records.items() if not self._is_superseded(r.build, r.name)]
+            async with self._compute_lock.acquire_time_slice():
+                result = await asyncio.to_thread(function, followers)
+            for follower in followers:
+                self._update_served_rank(follower)
+        return result
 
     def _declare_pending_view(self, follower: BuildFollower) -> None:
         """Say why the view cannot be queried yet, or why the rows of a build that has ended are stale."""

@@ -1,7 +1,9 @@
 """The latest state of each of a node's views."""
 
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from contextvars import ContextVar
 from pathlib import Path
 
 from crossfeed.model.errors import ConfigError
@@ -31,14 +33,30 @@ class ViewStore:
         self._handle_changes = handle_changes
         self._views: ViewStates = {}
         self._lock = threading.RLock()
+        self._deferred_changes: ContextVar[dict[str, ViewState | None] | None] = ContextVar(
+            "changes", default=None
+        )
 
     def get_latest_views(self) -> ViewStates:
+        if changes := self._deferred_changes.get():
+            return {name: state for name, state in {**self._views, **changes}.items() if state}
         return self._views
+
+    @contextmanager
+    def publish_together(self) -> Iterator[None]:
+        """Only this thread sees its changes in the block, until all become visible at its end."""
+        changes: dict[str, ViewState | None] = {}
+        token = self._deferred_changes.set(changes)
+        try:
+            yield
+        finally:
+            self._deferred_changes.reset(token)
+            self.replace_views(changes)
 
     def set_status(self, status: ViewStatus) -> None:
         """Declare a view, or update the status of one whose rows have not changed."""
         with self._lock:
-            state = self._views.get(status.name)
+            state = (self._deferred_changes.get() or {}).get(status.name, self._views.get(status.name))
             self.replace_views({status.name: ViewState(status, state.table if state else None)})
 
     def publish_version(self, status: ViewStatus, table: TableVersion) -> None:
@@ -49,6 +67,9 @@ class ViewStore:
 
     def replace_views(self, changes: ViewChanges) -> None:
         """Readers see all of `changes` at once."""
+        if (deferred := self._deferred_changes.get()) is not None:
+            deferred.update(changes)
+            return
         with self._lock:
             views = {name: state for name, state in {**self._views, **changes}.items() if state}
             for name in views.keys() - self._views.keys():

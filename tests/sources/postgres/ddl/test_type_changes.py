@@ -5,7 +5,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from crossfeed.catalog.reconciliation import _freeze_altered, plan_build
+from crossfeed.catalog.altered_tables import freeze_altered_builds
+from crossfeed.catalog.reconciliation import plan_build
 from crossfeed.catalog.source_catalog import SourceCatalog, merge_tables
 from crossfeed.config.pipeline import Config
 from crossfeed.migration.plans import _add_error_columns
@@ -46,7 +47,7 @@ def list_captured_labels(builds):
 def test_new_value_does_not_change_an_equal_enum_of_another_schema(schemas):
     builds = plan_builds(schemas, f"SELECT e.state::text AS a, u.state::text AS b {JOIN}")
     schemas.execute("ALTER TYPE eu.state ADD VALUE 'lost'")
-    [build] = _freeze_altered(builds, schemas.source, True)
+    [build] = freeze_altered_builds(builds, schemas.source, True)
     assert list_captured_labels([build]) == {
         "eu.orders": ("new", "paid", "lost"),
         "us.orders": ("new", "paid"),
@@ -65,9 +66,9 @@ def test_capture_waits_for_the_build_that_knows_the_fewest_values(schemas):
 def test_output_gains_a_value_in_place_only_if_its_origin_is_certain(schemas):
     builds = plan_builds(schemas, f"SELECT e.state AS a, u.state AS b {JOIN}")
     schemas.execute("ALTER TYPE eu.state ADD VALUE 'lost'")
-    assert _freeze_altered(builds, schemas.source, True)[0].is_frozen
+    assert freeze_altered_builds(builds, schemas.source, True)[0].is_frozen
     schemas.execute("ALTER TYPE us.state ADD VALUE 'lost'")
-    [build] = _freeze_altered(builds, schemas.source, True)
+    [build] = freeze_altered_builds(builds, schemas.source, True)
     assert not build.is_frozen
     assert [column.source_type.labels for column in build.plan.columns] == [("new", "paid", "lost")] * 2
 
@@ -82,7 +83,7 @@ def test_build_stops_once_a_column_has_another_meaning(schemas, change):
         "SELECT id FROM erp.us.orders",
     )
     schemas.execute(f"CREATE EXTENSION citext; ALTER TABLE us.orders ALTER {change}")
-    assert [build.is_frozen for build in _freeze_altered(builds, schemas.source, True)] == [True, False]
+    assert [build.is_frozen for build in freeze_altered_builds(builds, schemas.source, True)] == [True, False]
 
 
 def test_builds_are_updated_while_another_table_is_locked(schemas):
@@ -90,7 +91,7 @@ def test_builds_are_updated_while_another_table_is_locked(schemas):
     schemas.execute("ALTER TYPE us.state ADD VALUE 'lost'")
     with schemas.connect() as migration:
         migration.execute("BEGIN; ALTER TABLE eu.orders ADD unused int")
-        builds = _freeze_altered(builds, schemas.source, True)
+        builds = freeze_altered_builds(builds, schemas.source, True)
     assert list_captured_labels(builds) == {"us.orders": ("new", "paid", "lost")}
 
 
@@ -101,7 +102,7 @@ def test_bpchar_that_format_1_stored_without_its_padding_is_read_again(database)
     stored = replace(mirror, table=replace(mirror.table, columns=(Column("code", "VARCHAR"),)))
     sources = SimpleNamespace(describe_table=lambda _, name_parts: database.source.describe_table(name_parts))
     build = replace(build, plan=replace(build.plan, mirrors=(_add_error_columns(build, stored, sources),)))
-    assert _freeze_altered([build], database.source, True)[0].is_frozen
+    assert freeze_altered_builds([build], database.source, True)[0].is_frozen
 
 
 @pytest.mark.xfail(strict=True, raises=ConfigError, reason="all columns are compared between shards")

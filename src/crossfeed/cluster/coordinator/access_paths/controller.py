@@ -22,7 +22,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from crossfeed.catalog.reconciliation import find_reconfigured_mirrors
+from crossfeed.catalog.digests import find_reconfigured_mirrors
 from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.cluster.coordinator.access_paths.mirror_access import (
     DECISION_INTERVAL,
@@ -217,7 +217,7 @@ class AccessController:
             return StepAccess(accesses, targets)
 
         # An aggregate without GROUP BY has a row even if all tables are empty.
-        lacks_first_step = base.version is None and record.version is not None and base.next_row_id == 1
+        lacks_first_step = base.version is None and record.version is not None
         step_count = step_count or any(
             [lacks_first_step, *gaps.values(), *tokens.values(), *evicted.values()]
         )

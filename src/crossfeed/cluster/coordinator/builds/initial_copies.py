@@ -9,13 +9,13 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.coordinator.commits.view_store import ViewStore
+from crossfeed.cluster.coordinator.commits.group_store import GroupStore
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.steps.scheduling import Scheduler
 from crossfeed.cluster.transport.connection import Connection
@@ -34,7 +34,7 @@ class OriginState:
     """`record` is read once, so that the cursors and the manifest belong to one version."""
 
     definition: ViewDefinition
-    store: ViewStore
+    store: GroupStore
     record: ViewRecord
     is_stopped: bool
 
@@ -61,19 +61,21 @@ class OriginState:
 
 async def copy_next_mirror(
     definition: ViewDefinition,
-    store: ViewStore,
+    store: GroupStore,
+    record: ViewRecord,
     scheduler: Scheduler,
     membership: Membership,
     find_origin_build: Callable[[int], OriginState | None],
+    commit_mirror_set: Callable[[ViewRecord], Awaitable[None]],
 ) -> bool:
     """Commit the initial copy of one mirror whose origins are ready. Return false if there is none."""
     for mirror in definition.plan.mirrors:
-        if mirror.name not in definition.origin_builds or mirror.name in store.record.initial_copies:
+        if mirror.name not in definition.origin_builds or mirror.name in record.initial_copies:
             continue
         shard_ids = [] if definition.has_single_origin(mirror) else list_shards(mirror)
         if not scheduler.captures.keys() >= set(list_shards(mirror)):
             continue
-        found = [scheduler.find_backfill(store.record, mirror, shard_id) for shard_id in shard_ids]
+        found = [scheduler.find_backfill(record, mirror, shard_id) for shard_id in shard_ids]
         backfills = [backfill for backfill in found if backfill and backfill.is_stored]
         origin_builds = [
             origin
@@ -109,7 +111,7 @@ async def copy_next_mirror(
                 definition.get_scanned_table(mirror),
                 [(shard, name) for shard, item in enumerate(backfills) for name in item.list_chunk_names()],
                 PartitionRange(),
-                attempt.get_object_name(definition.build, "seed"),
+                attempt.get_object_name(definition.group, "seed"),
             )
             # If an origin build is dropped or unreadable, the copy is empty, and repair fetches every row.
             counts = await _copy_ranges(request, membership) if has_all_origin_builds else ()
@@ -119,10 +121,10 @@ async def copy_next_mirror(
                 cursors = (
                     () if backfills else tuple(map(origin_builds[0].record.get_cursor, list_shards(mirror)))
                 )
-            initial_copies = store.record.initial_copies | {
+            initial_copies = record.initial_copies | {
                 mirror.name: InitialCopy(request.name_prefix, counts, cursors)
             }
-            await store.commit_record(replace(store.record, initial_copies=initial_copies))
+            await commit_mirror_set(replace(record, initial_copies=initial_copies))
         return True
     return False
 

@@ -5,21 +5,21 @@ only if reading it has failed for `_UNREADABLE_TIMEOUT`, and then fails in the c
 """
 
 import asyncio
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 
 from crossfeed.model.errors import TransientError, UnreadableObjectError
 from crossfeed.storage.encoding import read_table
 from crossfeed.storage.manifest import read_manifest
 from crossfeed.storage.marker import check_marker
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import CAPTURE_RECORD_PREFIX, ViewRecord
+from crossfeed.storage.records import CAPTURE_RECORD_PREFIX, GroupRecord
 from crossfeed.storage.segments import read_changes, read_segment
 
 _UNREADABLE_TIMEOUT = 15.0
 
 
 class LostObjectDetector:
-    """Watches the objects that one build needs."""
+    """Watches the objects that one group needs."""
 
     def __init__(self, storage: PipelineStorage) -> None:
         self._storage = storage
@@ -31,22 +31,24 @@ class LostObjectDetector:
             name: time for name, time in self._first_failure_times.items() if name in names
         }
 
-    async def is_lost(self, name: str, records: Sequence[ViewRecord], now: float) -> bool:
-        """Record a failure to read the object `name`. `records` are the build's committed states."""
+    async def is_lost(self, name: str, record: GroupRecord, now: float) -> bool:
+        """Record a failure to read the object `name`. `record` is the group's committed state."""
         if now - self._first_failure_times.setdefault(name, now) < _UNREADABLE_TIMEOUT:
             return False
         del self._first_failure_times[name]
         try:
-            await asyncio.to_thread(self._read_object, name, records)
+            await asyncio.to_thread(self._read_object, name, record)
         except TransientError as error:
             return isinstance(error, UnreadableObjectError) and error.object_name == name
         return False
 
-    def _read_object(self, name: str, records: Sequence[ViewRecord]) -> None:
+    def _read_object(self, name: str, record: GroupRecord) -> None:
         store = self._storage.objects
         check_marker(self._storage)
         initial_copies = (
-            initial_copy for record in records for initial_copy in record.initial_copies.values()
+            initial_copy
+            for item in record.mirror_sets.values()
+            for initial_copy in item.initial_copies.values()
         )
         if name.startswith(CAPTURE_RECORD_PREFIX) or any(
             name in initial_copy.list_segment_names() for initial_copy in initial_copies
@@ -54,7 +56,7 @@ class LostObjectDetector:
             for part in read_segment(store, name).parts.values():
                 read_changes(store, part.extent)
             return
-        for head in {record.manifest for record in records}:
+        for head in {record.manifest, *record.list_kept_manifests()}:
             for piece in (piece for layer in read_manifest(store, head).layers for piece in layer):
                 if piece.extent.object_name == name:
                     read_table(store, piece.extent)

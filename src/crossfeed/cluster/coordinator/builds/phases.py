@@ -1,148 +1,190 @@
-"""The transitions of a group's phases, as pure functions. A commit applies them in the order of this module.
+"""The transitions of a group's record, as pure functions.
 
-Invariants:
+A view is `Building` until its first version. It is then `Live`, or `Frozen` while it cannot follow the group.
+A frozen view's operators go on, over mirrors at unequal cursors. That is an exact join of those rows, merely
+not one to publish. Invariants:
 
-1. All mirrors of a live view are exact at the group's cursors.
-2. For one view name, versions rise and no cursor goes back.
-3. A mirror's phase changes no view that does not read it, and never holds back a cursor that a live mirror
-   uses.
-4. No mirror reads across a gap.
+1. All mirrors of a live view are exact, and have one position in each shard.
+2. All live views of a group have the same position in each shard that they share.
+3. For one view name, versions rise and no position goes back. A build that replaces one of another group
+   first catches up with the logs, and then *takes over*: its predecessor gets no further version. Its first
+   version is at or after all of that one's positions.
+4. A mirror's phase changes no view that does not read it.
 """
 
-from collections.abc import Callable, Collection, Iterable, Mapping
-from typing import NamedTuple
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.coordinator.builds import transitions
+from crossfeed.cluster.coordinator.builds.gaps import Gap
+from crossfeed.engine.joins.fill import NO_ROWS
 from crossfeed.model.positions import LogOffset
-from crossfeed.storage.group_state import (
+from crossfeed.storage.history import NUMBERS_PER_ERA, get_era
+from crossfeed.storage.manifest import ManifestRef
+from crossfeed.storage.records import (
+    NO_STORED_VIEW,
     Building,
     Frozen,
-    GroupState,
-    Held,
+    GroupRecord,
     Live,
-    Loading,
-    MirrorPhase,
-    MirrorShard,
     OutputPhase,
-    Repairing,
-    Replaying,
+    PartialMirror,
+    ShardId,
+    ViewDefinition,
+    ViewRecord,
 )
-from crossfeed.storage.records import Cursor, ShardId, TableGap
+
+Definitions = Mapping[int, ViewDefinition]
+"""Those of a group's views and shared mirrors, by build."""
+
+CATCHING_UP_CAUSE = "its tables are catching up with the other views of its group"
+REPLACED_CAUSE = "the view is being replaced"
 
 
-class TableLog(NamedTuple):
-    """What capture reports of one table in one shard. `gap` also covers a replacement of the whole log."""
-
-    gap: TableGap | None = None
-    error: str = ""
-    corrected_offset: LogOffset = (0, 0)
-
-
-class ViewInputs(NamedTuple):
-    name: str
-    mirror_shards: frozenset[MirrorShard]
-    stage_names: frozenset[str]
-
-
-def add_view(
-    state: GroupState, build: int, new_mirrors: Iterable[MirrorShard], fills: Mapping[str, int]
-) -> GroupState:
+def set_builds(record: GroupRecord, definitions: Definitions, relation_names: Collection[str]) -> GroupRecord:
+    """Return `record` with exactly the builds of `definitions`, whose plans have `relation_names`."""
+    added = [item for build, item in definitions.items() if not record.has_build(build)]
+    fills = {
+        name: (NO_ROWS, NO_ROWS)
+        for definition in added
+        for name, build in definition.fill_builds.items()
+        if build > record.last_build
+    }
     return replace(
-        state,
-        mirror_phases={**state.mirror_phases, **dict.fromkeys(new_mirrors, Loading())},
-        fills={**state.fills, **fills},
-        outputs={**state.outputs, build: Building()},
+        record,
+        plan_revision=record.plan_revision + 1,
+        last_build=max([record.last_build, *definitions]),
+        hot_keys={name: item for name, item in record.hot_keys.items() if name in relation_names},
+        fills={name: item for name, item in record.fills.items() if name in relation_names} | fills,
+        mirror_sets={
+            build: record.mirror_sets.get(build) or _create_mirror_set(item)
+            for build, item in definitions.items()
+            if not item.imports
+        },
+        outputs={
+            build: record.outputs.get(build, Building())
+            for build, item in definitions.items()
+            if not item.is_shared_mirror
+        },
+        errors={build: item for build, item in record.errors.items() if build in definitions},
     )
 
 
-def observe_logs(state: GroupState, logs: Mapping[MirrorShard, TableLog]) -> GroupState:
-    """Hold, repair or resume each mirror as its log requires. `logs` has all mirrors of the group."""
-    phases, repair_count = dict(state.mirror_phases), state.repair_count
-    for key, log in logs.items():
-        if isinstance(phase := phases.get(key), Loading | Repairing):
-            continue  # A gap after the start of its scan is found once it is `Replaying`.
-        cursor = phase.cursor if phase else state.cursors[key[1]]
-        exact_from = max(phase.exact_from if phase else (0, 0), log.corrected_offset)
-        if log.gap and _get_offset(cursor) < log.gap.offset:
-            repair_count = state.repair_count + 1
-            phases[key] = Repairing(repair_count, state.manifest, log.gap.cause)
-        elif log.error:
-            phases[key] = Held(cursor, exact_from, log.error)
-        elif phase or _get_offset(cursor) < exact_from:
-            phases[key] = Replaying(cursor, exact_from)
-    return replace(state, mirror_phases=phases, repair_count=repair_count)
+def _create_mirror_set(definition: ViewDefinition) -> ViewRecord:
+    partial_mirrors = {
+        name: PartialMirror(estimate.path, estimate.needs_lookups(estimate.path))
+        for name, estimate in definition.estimates.items()
+        if estimate.path != "mirror"
+    }
+    return ViewRecord(definition.name, definition.build, 0, NO_STORED_VIEW, partial_mirrors=partial_mirrors)
 
 
-def advance_cursors(
-    state: GroupState,
-    mirror_shards: Collection[MirrorShard],
-    read_log: Callable[[Cursor, Cursor | None], Cursor],
-) -> GroupState:
-    """Call this after `observe_logs`. `read_log(start, stop)` returns how far one step reads from `start`.
+def set_mirror_sets(record: GroupRecord, *mirror_sets: ViewRecord) -> GroupRecord:
+    return replace(record, mirror_sets=record.mirror_sets | {item.build: item for item in mirror_sets})
 
-    A replay stops at the group's cursor, so that the two become equal. That cursor follows the log while any
-    mirror of the shard is live, and otherwise the furthest replay.
+
+def request_repairs(record: GroupRecord, build: int, gaps: Mapping[ShardId, Gap]) -> GroupRecord:
+    """Capture compares the set's rows in the current manifest, which is kept until the repair is applied."""
+    return set_mirror_sets(record, transitions.request_repairs(record.describe_mirror_set(build), gaps))
+
+
+def finish_schedule(mirror_set: ViewRecord, is_exact: bool) -> ViewRecord:
+    """End the first load of a set that `is_exact`, and release the manifest of an applied repair."""
+    if mirror_set.manifest.sequence and not mirror_set.repair_causes:
+        mirror_set = replace(mirror_set, manifest=ManifestRef())
+    if mirror_set.version is None and is_exact:
+        return replace(mirror_set, version=1, initial_copies={}, previewed_sequences={})
+    return mirror_set
+
+
+class _LivePositions:
+    """The positions of the views that are live in `record`, which are admitted one at a time."""
+
+    def __init__(self, record: GroupRecord) -> None:
+        self._record = record
+        self._positions: dict[ShardId, tuple[LogOffset, int]] = {}
+        self._admitted_sets: set[int] = set()
+
+    def admit_view(self, definition: ViewDefinition) -> str | None:
+        """Return why the view cannot be live, or else add its positions."""
+        record, added = self._record, dict[ShardId, tuple[LogOffset, int]]()
+        builds = [build for build in definition.mirror_sets if build not in self._admitted_sets]
+        for mirror_set in (record.mirror_sets[build] for build in builds):
+            if cause := transitions.describe_repair(mirror_set):
+                return cause
+            if mirror_set.version is None:
+                return CATCHING_UP_CAUSE
+            for cursor in mirror_set.cursors if len(record.mirror_sets) > 1 else ():
+                position = (cursor.position.log_offset, cursor.sequence)  # Segments may share an offset.
+                expected = self._positions.get(cursor.shard_id) or added.setdefault(cursor.shard_id, position)
+                if position != expected:
+                    return CATCHING_UP_CAUSE
+        if not record.fills.keys().isdisjoint(definition.fill_builds):
+            return CATCHING_UP_CAUSE
+        if (errors := record.errors.get(definition.build)) and (cause := errors.describe_blocking()):
+            return cause
+        self._positions |= added
+        self._admitted_sets.update(builds)
+        return None
+
+
+def advance_outputs(
+    committed: GroupRecord, record: GroupRecord, definitions: Definitions, stop_causes: Mapping[int, str]
+) -> GroupRecord:
+    """Return `record` as the successor of `committed`. Its version rises unless only times differ.
+
+    A view freezes if its build is in `stop_causes`. The views that were live decide the group's positions.
     """
-    cursors, phases = dict(state.cursors), dict[MirrorShard, MirrorPhase](state.mirror_phases)
-    live_shard_ids = {key[1] for key in mirror_shards if key not in phases}
-    cursors |= {shard_id: read_log(cursors[shard_id], None) for shard_id in live_shard_ids}
-    replays = {}
-    for key, phase in phases.items():
-        if isinstance(phase, Replaying):
-            stop = cursors[key[1]] if key[1] in live_shard_ids else None
-            is_ahead = stop is not None and _rank(phase.cursor) >= _rank(stop)
-            replays[key] = phase if is_ahead else replace(phase, cursor=read_log(phase.cursor, stop))
-    for (_, shard_id), replay in replays.items():
-        if shard_id not in live_shard_ids:
-            cursors[shard_id] = max(cursors.get(shard_id, replay.cursor), replay.cursor, key=_rank)
-    for key, replay in replays.items():
-        phases[key] = replay
-        if _rank(replay.cursor) == _rank(cursors[key[1]]) and _get_offset(replay.cursor) >= replay.exact_from:
-            del phases[key]
-    return replace(state, cursors=cursors, mirror_phases=phases)
+    version, positions, outputs = committed.version + 1, _LivePositions(record), dict(record.outputs)
+    published = [(build, phase) for build, phase in outputs.items() if not isinstance(phase, Building)]
+    published.sort(key=lambda item: (isinstance(item[1], Frozen), not definitions[item[0]].imports))
+    for build, phase in published:
+        if cause := stop_causes.get(build) or positions.admit_view(definitions[build]):
+            outputs[build] = _freeze_view(committed, definitions[build], phase, cause)
+        elif isinstance(phase, Frozen):
+            outputs[build] = Live(phase.version + 1 - version)
+    record = replace(record, outputs=outputs)
+    return replace(record, version=version) if transitions.has_group_changed(record, committed) else record
 
 
-def publish_views(
-    committed: GroupState,
-    state: GroupState,
-    views: Mapping[int, ViewInputs],
-    blocked_builds: Collection[int],
-    unreachable_shard_ids: Collection[ShardId],
-) -> GroupState:
-    """Return `state` as the successor of `committed`. A build that becomes live removes its predecessors."""
-    state = replace(state, version=committed.version + 1)
-    outputs: dict[int, OutputPhase] = {}
-    for build, view in sorted(views.items()):
-        if (
-            build in blocked_builds
-            or not view.stage_names.isdisjoint(state.fills)
-            or any(
-                key in state.mirror_phases or key[1] in unreachable_shard_ids for key in view.mirror_shards
-            )
-        ):
-            outputs[build] = freeze_view(committed, build, view) or Building()
-            continue
-        same_name_views = {item: other for item, other in views.items() if other.name == view.name}
-        served = filter(None, (freeze_view(committed, *item) for item in same_name_views.items()))
-        last_version = max((item.version for item in served), default=0)
-        outputs = {item: phase for item, phase in outputs.items() if item not in same_name_views}
-        outputs[build] = Live(last_version + 1 - state.version)
-    return replace(state, outputs=outputs)
+def _freeze_view(
+    committed: GroupRecord, definition: ViewDefinition, phase: Live | Frozen, cause: str
+) -> Frozen:
+    if isinstance(phase, Frozen):
+        return replace(phase, cause=cause)
+    version = committed.version + phase.version_offset
+    return Frozen(version, committed.manifest, committed.list_cursors(definition), cause)
 
 
-def freeze_view(state: GroupState, build: int, view: ViewInputs) -> Frozen | None:
-    """Return what readers of `build` get in `state`, or None if it has no version."""
-    if not isinstance(phase := state.outputs.get(build), Live):
-        return phase if isinstance(phase, Frozen) else None
-    cursors = tuple(state.cursors[shard_id] for shard_id in sorted({key[1] for key in view.mirror_shards}))
-    return Frozen(state.version + phase.version_offset, state.manifest, cursors)
+def list_publishable_builds(
+    record: GroupRecord, definitions: Definitions, stop_causes: Collection[int]
+) -> list[int]:
+    """Return the views that are `Building`, and could all become live beside those that are."""
+    building = [build for build, phase in record.outputs.items() if isinstance(phase, Building)]
+    positions = _LivePositions(record)
+    for build, phase in record.outputs.items() if building else ():
+        if isinstance(phase, Live):
+            positions.admit_view(definitions[build])
+    return [b for b in building if b not in stop_causes and not positions.admit_view(definitions[b])]
 
 
-def _get_offset(cursor: Cursor) -> LogOffset:
-    return cursor.position.log_offset
+def can_succeed(record: GroupRecord, definition: ViewDefinition, predecessor: ViewRecord) -> bool:
+    offsets = {cursor.shard_id: cursor.position.log_offset for cursor in predecessor.cursors}
+    return transitions.has_reached(record.list_cursors(definition), offsets)
 
 
-def _rank(cursor: Cursor) -> tuple[LogOffset, int]:
-    """Several segments can end at one position."""
-    return _get_offset(cursor), cursor.sequence
+def publish_builds(
+    record: GroupRecord, definitions: Definitions, predecessors: Mapping[int, ViewRecord | None]
+) -> GroupRecord:
+    """Give the builds in `predecessors` their first versions. A predecessor in this group freezes."""
+    version, outputs = record.version + 1, dict[int, OutputPhase](record.outputs)
+    for build, predecessor in predecessors.items():
+        last_version = get_era(record.epoch) * NUMBERS_PER_ERA
+        if predecessor:
+            last_version = predecessor.version or 0
+            if isinstance(phase := outputs.get(predecessor.build), Live):
+                old_definition = definitions[predecessor.build]
+                outputs[predecessor.build] = _freeze_view(record, old_definition, phase, REPLACED_CAUSE)
+        outputs[build] = Live(last_version + 1 - version)
+    return replace(record, version=version, outputs=outputs)

@@ -1,14 +1,6 @@
-"""The decisions of a build's maintainer, as pure functions. Nothing here reads a clock or a socket.
+"""What a group's maintainer does after failures, as pure functions. Nothing here reads a clock or a socket.
 
-Invariant: for one view name, readers see versions whose numbers rise and whose positions never go back, and
-each is exact. Four rules keep it:
-
-1. A build gets its first version only when it is exact and has no blocking error (`can_publish`).
-2. A build that replaces another first catches up with the logs, and then *takes over*: its predecessor
-   stops committing. It is published once it has reached all of that one's positions (`publish_build`).
-3. Every failure ends a takeover, so a build that cannot progress never holds its predecessor back.
-4. A build is published only at or after the checkpoints that were stored when its maintainer started
-   (`has_reached`). No version of a removed build, whose record is gone, was beyond those.
+Every failure ends a takeover (see `phases`), so a build that cannot progress never delays its predecessor.
 
 A `DataError` escalates, since a later change may correct the row. The version is first tried again
 *consolidated* (see `scheduling`). If the correction is further on than one step holds, a repair skips to the
@@ -16,19 +8,15 @@ present.
 """
 
 import dataclasses
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from typing import Self
 
 from msgspec.structs import replace
 
 from crossfeed.cluster.coordinator.access_paths.controller import abandon_moves
 from crossfeed.cluster.coordinator.builds.gaps import Gap
-from crossfeed.cluster.transport.messages import StepDone
-from crossfeed.model.hot_keys import advance_hot_keys
 from crossfeed.model.positions import LogOffset
-from crossfeed.model.row_errors import merge_errors
-from crossfeed.storage.history import NUMBERS_PER_ERA, get_era
-from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
+from crossfeed.storage.records import Cursor, GroupRecord, ShardId, ViewDefinition, ViewRecord
 
 _DATA_ERROR_RETRY_DELAY = 3.0
 _DELAY_REPORT_SECONDS = 10.0
@@ -59,9 +47,8 @@ class BuildState:
     expired_history_count: int = 0
     split_count: int = 0
 
-    def record_success(self, record: ViewRecord) -> "BuildState":
-        error = record.errors.describe_blocking()
-        return BuildState(error, is_taking_over=self.is_taking_over and error is None)
+    def record_success(self) -> "BuildState":
+        return BuildState(is_taking_over=self.is_taking_over)
 
     def record_stop(self, cause: str | None) -> Self:
         return dataclasses.replace(self, error=cause, is_taking_over=False)
@@ -107,8 +94,8 @@ class BuildState:
     def end_consolidation(self) -> Self:
         return dataclasses.replace(self, is_consolidating=False)
 
-    def begin_takeover(self) -> Self:
-        return dataclasses.replace(self, is_taking_over=True)
+    def set_takeover(self, is_taking_over: bool) -> Self:
+        return dataclasses.replace(self, is_taking_over=is_taking_over)
 
 
 def find_stop_cause(definition: ViewDefinition, capture_errors: Iterable[str | None]) -> str | None:
@@ -145,44 +132,20 @@ def has_changed(record: ViewRecord, previous: ViewRecord) -> bool:
     )
 
 
-def can_publish(record: ViewRecord, is_exact: bool) -> bool:
-    return is_exact and not record.errors.blocking.count
-
-
-def has_reached(record: ViewRecord, offsets: Mapping[ShardId, LogOffset]) -> bool:
-    return all(item.position.log_offset >= offsets.get(item.shard_id, (0, 0)) for item in record.cursors)
-
-
-def publish_build(record: ViewRecord, predecessor: ViewRecord | None) -> ViewRecord:
-    """Give `record` its first version, unless it is behind the last version of its paused `predecessor`."""
-    if predecessor:
-        offsets = {cursor.shard_id: cursor.position.log_offset for cursor in predecessor.cursors}
-        if not has_reached(record, offsets):
-            return record
-    last_version = (predecessor.version or 0) if predecessor else get_era(record.epoch) * NUMBERS_PER_ERA
-    return replace(record, version=last_version + 1, initial_copies={}, previewed_sequences={})
-
-
-def can_pipeline(committed: ViewRecord, parent: ViewRecord, state: BuildState) -> bool:
-    """Return whether a successor of the uncommitted `parent` needs nothing that its commit would cause.
-
-    Capture acts on committed records for backfills, repairs and lookups.
-    """
-    has_capture_requests = committed.version is None or committed.repair_causes or parent.partial_mirrors
-    return not (has_capture_requests or state.is_consolidating)
-
-
-def add_step_results(record: ViewRecord, results: Sequence[StepDone]) -> ViewRecord:
-    return replace(
-        record,
-        hot_keys=advance_hot_keys(record.hot_keys, [result.hot_key_reports for result in results]),
-        errors=merge_errors(result.errors for result in results),
-        next_row_id=max(result.next_row_id for result in results),
+def has_group_changed(record: GroupRecord, previous: GroupRecord) -> bool:
+    """Like `has_changed`. Both records must have the same mirror sets."""
+    return replace(record, mirror_sets={}) != replace(previous, mirror_sets={}) or any(
+        has_changed(item, previous.mirror_sets[build]) for build, item in record.mirror_sets.items()
     )
 
 
-def withhold_blocked_publication(record: ViewRecord, base: ViewRecord) -> ViewRecord:
-    """Undo `publish_build` if the steps from `base` to `record` have left a blocking error."""
-    if record.errors.blocking.count and base.version is None:
-        return replace(record, version=None, initial_copies=base.initial_copies)
-    return record
+def has_reached(cursors: Iterable[Cursor], offsets: Mapping[ShardId, LogOffset]) -> bool:
+    return all(item.position.log_offset >= offsets.get(item.shard_id, (0, 0)) for item in cursors)
+
+
+def is_steady(record: ViewRecord) -> bool:
+    """Return whether a mirror set only follows its logs, so that its versions may be pipelined.
+
+    Capture acts on committed records for backfills, repairs and lookups.
+    """
+    return record.version is not None and not (record.repair_causes or record.partial_mirrors)

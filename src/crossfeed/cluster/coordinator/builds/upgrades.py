@@ -6,6 +6,8 @@ faults. So each of their builds is compared with its sources once, as after a ga
 
 import logging
 
+from msgspec.structs import replace
+
 from crossfeed.catalog.damaged_builds import report_damaged_build
 from crossfeed.catalog.outdated_plans import PLANNER_VERSION, has_outdated_plan
 from crossfeed.cluster.coordinator.builds.gaps import Gap
@@ -54,7 +56,12 @@ def request_upgrade_repairs(config: Config, metadata: MetadataStore) -> None:
         if not record.latest.cursors:  # A repair needs a finished load, so the load starts again.
             report_damaged_build(metadata, record.build)
             continue
-        latest = request_repairs(record.latest, dict.fromkeys(shard_ids, Gap(_REPAIR_CAUSE)))
-        key, revision = get_view_key(record.build), views.record_revisions[record.build]
-        OwnedRecord(metadata, key, record, revision).write(record.advance(latest))
+        latest = request_repairs(
+            views.groups[record.group].mirror_sets[record.build], dict.fromkeys(shard_ids, Gap(_REPAIR_CAUSE))
+        )
+        group = views.groups[record.group]
+        repaired = replace(group, mirror_sets={record.build: replace(latest, manifest=group.manifest)})
+        OwnedRecord(metadata, get_view_key(group.group), group, views.record_revisions[group.group]).write(
+            repaired
+        )
     metadata.commit_transaction({}, {UPGRADE_REPAIRS_KEY: b"1"})

@@ -11,6 +11,7 @@ from crossfeed.cluster.transport.messages import (
     CaptureReport,
     CompactorHello,
     GatewayReport,
+    GroupReport,
     HeadRead,
     LookUpRows,
     Message,
@@ -197,6 +198,12 @@ class Membership(WorkerPool):
         self.serving_changed.set()
         for connection in self.gateways:
             connection.notify(report)
+
+    def publish_group(self, reports: list[ViewReport]) -> None:
+        self.view_reports |= {report.record.build: report for report in reports}
+        self.serving_changed.set()
+        for connection in self.gateways:
+            connection.notify(GroupReport(reports))
 
     def set_catalog_revision(self, revision: int) -> None:
         """Call once every maintainer has its definition from that catalog.

@@ -5,10 +5,13 @@ which moves to the newest committed version only when a node of every shard has 
 *served*: its record is written to the metadata store, where gateways read it. While some shard has no node
 that could apply the target, it moves freely, so that the other nodes keep up and release old objects.
 
+The targets of a shared group's views move together, and are served by one record.
+
 A served record is only replaced by a later one, also when a new coordinator takes it over.
 """
 
 import asyncio
+import functools
 import logging
 import time
 from collections import Counter, defaultdict
@@ -28,11 +31,16 @@ from crossfeed.storage.owned_record import OwnedRecord, read_record
 from crossfeed.storage.records import Catalog, ViewRecord
 from crossfeed.storage.serving_records import (
     DIRECTORY_KEY,
+    SERVED_GROUP_PREFIX,
     SERVED_RECORD_PREFIX,
+    SERVING_PREFIX,
     QueryNodeEntry,
     QueryShard,
+    ServedGroup,
     ServingDirectory,
+    decode_served_records,
     get_served_key,
+    get_served_rank,
 )
 
 _ASSIGNMENT_INTERVAL = 1.0
@@ -67,6 +75,8 @@ class QueryNodeCoordinator:
         self._shards: dict[Connection, QueryShard] = {}
         self._targets: dict[int, ViewRecord] = {}
         self._served: dict[str, ViewRecord] = {}
+        self._written: dict[str, ViewRecord] = {}
+        self._group_keys: set[str] = set()
         self._records: dict[str, OwnedRecord[Any]] = {}
         self._balanced_at: dict[int, float] = defaultdict(time.monotonic)
         self._healthy_at: dict[int, float] = defaultdict(time.monotonic)
@@ -84,6 +94,11 @@ class QueryNodeCoordinator:
                 break
             await asyncio.sleep(0.1)
         self._expected_node_count = len(directory.nodes) if directory else 0
+        stored = await retry_transient_errors(
+            lambda: asyncio.to_thread(self._metadata.get_prefix, SERVING_PREFIX)
+        )
+        self._written = decode_served_records(stored)
+        self._group_keys = {key for key in stored if key.startswith(SERVED_GROUP_PREFIX)}
         while True:
             changed.clear()
             catalog, reports = self._get_catalog(), dict(self._membership.query_nodes)
@@ -91,40 +106,84 @@ class QueryNodeCoordinator:
             self._targets = {build: item for build, item in self._targets.items() if build in names}
             self._served = {name: item for name, item in self._served.items() if name in names.values()}
             is_new = catalog is not assigned_catalog or reports.keys() != self._shards.keys()
+            groups: dict[int, list[ViewRecord]] = defaultdict(list)
             for build in sorted(names.keys() & self._membership.view_reports.keys()):
                 is_new |= build not in self._targets
-                self._advance_target(self._membership.view_reports[build].record, reports)
+                groups[(record := self._membership.view_reports[build].record).group].append(record)
+            for records in groups.values():
+                self._advance_targets(records, reports)
             if is_new or time.monotonic() - assigned_at >= _ASSIGNMENT_INTERVAL:
                 assigned_at, assigned_catalog = time.monotonic(), catalog
                 self._assign_shards(reports)
                 self._send_assignments(names, catalog.next_build)
                 await self._write_directory(names, reports)
-            await asyncio.gather(
-                *(self._write_record(get_served_key(name), record) for name, record in self._served.items())
-            )
+            await self._write_served_records(set(names.values()))
             self._release_stopping_nodes(reports)
             await asyncio.sleep(_PASS_DELAY_PER_NODE * len(reports))
             await wait_for_event(changed, _ASSIGNMENT_INTERVAL)
 
-    def _advance_target(self, committed: ViewRecord, reports: Mapping[Connection, QueryNodeReport]) -> None:
-        build = committed.build
-        target = self._targets.setdefault(build, committed)
-        if target.version is not None:
-            if committed.manifest == target.manifest:
-                target = self._targets[build] = committed
-            sequence = target.manifest.sequence
+    def _advance_targets(
+        self, committed: list[ViewRecord], reports: Mapping[Connection, QueryNodeReport]
+    ) -> None:
+        """`committed` are the records of one group. A view that is still being loaded delays no other."""
+        targets = [self._targets.setdefault(record.build, record) for record in committed]
+        pairs = zip(targets, committed, strict=True)
+        if all(target.version is None or target.manifest == record.manifest for target, record in pairs):
+            targets = [
+                new if old.version is not None else old for old, new in zip(targets, committed, strict=True)
+            ]
+            self._targets |= {target.build: target for target in targets}
+        applied, awaited = [], []
+        for target in (item for item in targets if item.version is not None):
+            build, sequence = target.build, target.manifest.sequence
             if not _find_uncovered(r for r in reports.values() if r.served_sequences.get(build) == sequence):
-                served = self._served.get(target.name)
-                if served is None or _get_rank(served) < _get_rank(target):
-                    self._served[target.name] = target
-                    _logger.debug("view %r serves version %d", target.name, target.version)
+                applied.append(target)
             elif not _find_uncovered(report for report in reports.values() if build not in report.errors):
-                return
-        if _get_rank(committed) > _get_rank(target):
-            self._targets[build] = committed
-            report = ViewReport(_drop_positions(committed), "", False)
-            for connection in self._shards:
-                connection.notify(report)
+                awaited.append(build)
+        loaded = (
+            not _find_uncovered(
+                r for r in reports.values() if build in r.served_sequences and build not in r.errors
+            )
+            for build in awaited
+        )
+        if awaited and (not applied or any(loaded)):
+            return
+        for target in applied:
+            if (served := self._served.get(target.name)) is None or get_served_rank(served) < get_served_rank(
+                target
+            ):
+                self._served[target.name] = target
+                _logger.debug("view %r serves version %d", target.name, target.version)
+        for record in committed:
+            if get_served_rank(record) > get_served_rank(self._targets[record.build]):
+                self._targets[record.build] = record
+                for connection in self._shards:
+                    connection.notify(ViewReport(_drop_positions(record), "", False))
+
+    async def _write_served_records(self, view_names: set[str]) -> None:
+        """A view leaves its group's record only after a later build of it has been written."""
+        groups: dict[int, dict[str, ViewRecord]] = defaultdict(dict)
+        for name, record in self._written.items():
+            if record.shared_group and name in view_names:
+                groups[record.shared_group][name] = record
+        self._written = {name: item for name, item in self._written.items() if name in view_names}
+        values: dict[str, ViewRecord | ServedGroup] = {}
+        for name, record in self._served.items():
+            if (written := self._written.get(name)) and get_served_rank(record) < get_served_rank(written):
+                continue
+            self._written[name] = record
+            if record.shared_group:
+                groups[record.shared_group][name] = record
+            else:
+                values[get_served_key(name)] = record
+        values |= {
+            f"{SERVED_GROUP_PREFIX}{g}": ServedGroup(self._epoch, items) for g, items in groups.items()
+        }
+        await asyncio.gather(*(self._write_record(key, value) for key, value in values.items()))
+        for key in self._group_keys - values.keys():
+            self._records.pop(key, None)
+            await retry_transient_errors(functools.partial(asyncio.to_thread, self._metadata.delete, key))
+        self._group_keys = {key for key in values if key.startswith(SERVED_GROUP_PREFIX)}
 
     def _assign_shards(self, reports: Mapping[Connection, QueryNodeReport]) -> None:
         """A node keeps its shard, unless `ShardPlacement` has long had a move for it."""
@@ -217,9 +276,13 @@ class QueryNodeCoordinator:
                 self._records.pop(key, None)
                 await asyncio.to_thread(self._metadata.delete, key)
 
-    async def _write_record(self, key: str, value: ViewRecord | ServingDirectory) -> None:
+    async def _write_record(self, key: str, value: ViewRecord | ServedGroup | ServingDirectory) -> None:
         def is_behind(stored: Any) -> bool:
-            return bool(stored) and isinstance(value, ViewRecord) and _get_rank(value) < _get_rank(stored)
+            return (
+                bool(stored)
+                and isinstance(value, ViewRecord)
+                and get_served_rank(value) < get_served_rank(stored)
+            )
 
         def claim(stored: Any) -> Any:
             return replace(stored, epoch=value.epoch) if is_behind(stored) else value
@@ -236,10 +299,6 @@ class QueryNodeCoordinator:
 
 def _find_uncovered(reports: Iterable[QueryNodeReport]) -> QueryShard | None:
     return find_missing_shard(report.shard for report in reports if report.shard)
-
-
-def _get_rank(record: ViewRecord) -> tuple[int, int, int]:
-    return (record.build, record.version or 0, record.manifest.sequence)
 
 
 def _drop_positions(record: ViewRecord) -> ViewRecord:

@@ -23,6 +23,7 @@ from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
 from crossfeed.cluster.transport.connection import PeerUnreachableError
 from crossfeed.cluster.transport.messages import Done, ReplicaId, SynchronizeReplica
 from crossfeed.model.errors import CrossfeedError
+from crossfeed.model.plan import Plan
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.records import ViewDefinition
 
@@ -57,6 +58,7 @@ class ReplicaState:
         sync_started_at: Set while a synchronization is running.
         was_quarantined: Its worker was, when it was last chosen to run.
         excluded_until: The end of the quarantine in which it has failed a step.
+        has_plans: It has received the group's current plans.
     """
 
     worker: Worker
@@ -71,6 +73,7 @@ class ReplicaState:
     sync_task: asyncio.Task[None] | None = None
     was_quarantined: bool = False
     excluded_until: float = 0.0
+    has_plans: bool = False
 
     @property
     def standby_sync_interval(self) -> float:
@@ -97,7 +100,9 @@ class ReplicaState:
         return self.head is None and not self.was_announced
 
     def is_ready(self, head: ManifestRef) -> bool:
-        return self.head == head and not self.has_failed_step and self.sync_started_at is None
+        return (
+            self.head == head and self.has_plans and not self.has_failed_step and self.sync_started_at is None
+        )
 
     def is_catching_up(self, max_wait: float) -> bool:
         """Return whether the replica is loaded, and has not synchronized for over `max_wait` seconds."""
@@ -120,7 +125,7 @@ def _list_states(ranges: _Ranges) -> list[ReplicaState]:
 
 
 class ReplicaSet:
-    """The replicas of one build.
+    """The replicas of the group of `definition`.
 
     Attributes:
         error: Why the last synchronization failed, if it did.
@@ -129,6 +134,8 @@ class ReplicaSet:
 
     def __init__(self, definition: ViewDefinition, membership: Membership) -> None:
         self._definition = definition
+        self._plans: tuple[Plan, ...] = (definition.plan,)
+        self._plan_revision = 0
         self._membership = membership
         self._ranges: _Ranges = []
         self._next_ranges: _Ranges = []
@@ -138,6 +145,13 @@ class ReplicaSet:
         self._committed_at = 0.0
         self.error: CrossfeedError | None = None
         self.needs_one_range = False
+
+    def set_plans(self, plans: tuple[Plan, ...], plan_revision: int) -> None:
+        """No replica is ready until it has received a new `plan_revision`."""
+        has_changed = plan_revision != self._plan_revision
+        self._plans, self._plan_revision = plans, plan_revision
+        for state in _list_states(self._ranges + self._next_ranges) if has_changed else ():
+            state.has_plans = False
 
     def find_runners(self, head: ManifestRef) -> list[ReplicaState] | None:
         """Move all replicas toward `head`. Return a ready one for each range, or None if that takes time.
@@ -153,7 +167,7 @@ class ReplicaSet:
             self._set_range_count(self._ranges, range_count)
         self._adopt_announced_replicas(head)
         is_switching = self._update_next_ranges(head)
-        placement = self._membership.get_build_placement(self._definition.build, len(self._ranges))
+        placement = self._membership.get_build_placement(self._definition.group, len(self._ranges))
         runners = [self._update_range(self._ranges, *item, head) for item in enumerate(placement)]
         self._start_waiting_loads()
         ready = [runner for runner in runners if runner]
@@ -180,7 +194,7 @@ class ReplicaSet:
         return (state.pinned_sequence for state in _list_states(self._ranges + self._next_ranges))
 
     def close(self) -> None:
-        self._membership.forget_single_range(self._definition.build)
+        self._membership.forget_single_range(self._definition.group)
         for state in _list_states(self._ranges + self._next_ranges):
             self._release_replica(state)
 
@@ -193,7 +207,7 @@ class ReplicaSet:
             replica_id.range_count
             for worker in self._membership.workers
             for replica_id in worker.last_run_ids
-            if replica_id.build == self._definition.build
+            if replica_id.build == self._definition.group
         )
         return max(counts, key=counts.__getitem__, default=self._get_target_range_count())
 
@@ -201,7 +215,7 @@ class ReplicaSet:
         """Replace `ranges` by empty ones if their number differs, and release their replicas."""
         if len(ranges) != range_count:
             if len(ranges) == 1:
-                self._membership.forget_single_range(self._definition.build)
+                self._membership.forget_single_range(self._definition.group)
             for state in _list_states(ranges):
                 self._release_replica(state)
             ranges[:] = [{} for _ in range(range_count)]
@@ -214,7 +228,7 @@ class ReplicaSet:
     def _adopt_announced_replicas(self, head: ManifestRef) -> None:
         """Track what new workers hold. Other ranges are released only once it is certain which are in use."""
         for worker in set(self._membership.workers) - self._known_workers:
-            for replica_id in [item for item in worker.replica_ids if item.build == self._definition.build]:
+            for replica_id in [item for item in worker.replica_ids if item.build == self._definition.group]:
                 if (states := self._find_states(replica_id)) is not None:
                     states.setdefault(worker, ReplicaState(worker, replica_id, head.sequence, True))
                 elif self._has_had_runners:
@@ -230,7 +244,7 @@ class ReplicaSet:
         runners = [
             self._update_range(self._next_ranges, index, placed[:1], head)
             for index, placed in enumerate(
-                self._membership.get_build_placement(self._definition.build, range_count)
+                self._membership.get_build_placement(self._definition.group, range_count)
             )
         ]
         if all(runners):
@@ -249,7 +263,7 @@ class ReplicaSet:
         states = ranges[range_index]
         for worker in placed:
             if worker not in states:
-                replica_id = ReplicaId(self._definition.build, len(ranges), range_index)
+                replica_id = ReplicaId(self._definition.group, len(ranges), range_index)
                 states[worker] = ReplicaState(worker, replica_id, head.sequence, False)
                 worker.replica_ids.add(replica_id)
 
@@ -324,13 +338,14 @@ class ReplicaSet:
             state.sync_task.cancel()
 
     async def _synchronize_replica(self, state: ReplicaState, head: ManifestRef) -> None:
-        was_cold = state.is_cold()
+        was_cold, revision = state.is_cold(), self._plan_revision
+        plans = () if state.has_plans and state.head and not state.has_failed_step else self._plans
         try:
             await state.worker.connection.request(
-                SynchronizeReplica(state.replica_id, self._definition.plan, head), Done
+                SynchronizeReplica(state.replica_id, plans, head, revision), Done
             )
             state.set_head(head)
-            self.error = None
+            state.has_plans, self.error = revision == self._plan_revision, None
         except CrossfeedError as error:
             state.head, state.pinned_sequence, self.error = None, head.sequence, error
             state.failure_count += 1

@@ -12,27 +12,29 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.coordinator.access_paths.controller import AccessController, StepAccess
 from crossfeed.cluster.coordinator.builds import transitions
-from crossfeed.cluster.coordinator.commits.view_store import ViewStore
+from crossfeed.cluster.coordinator.commits.group_store import GroupStore
 from crossfeed.cluster.coordinator.nodes.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
 from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
-from crossfeed.cluster.coordinator.steps.scheduling import Schedule, StepInput
 from crossfeed.cluster.coordinator.steps.step_runner import get_straggler_timeout, run_step
+from crossfeed.cluster.coordinator.steps.version_planner import PlannedStep, PlannedVersion, VersionPlanner
 from crossfeed.cluster.transport.messages import Attempt, RunStep
+from crossfeed.columnar.indexed_table import NO_LIMIT
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.engine.distribution.routing import is_relaying_cheaper, list_hops
+from crossfeed.engine.joins.fill import Fill
 from crossfeed.engine.mirrors.partial_mirror import get_lookup_range
 from crossfeed.engine.step import Step
+from crossfeed.model.schema import TableSchema
 from crossfeed.model.spans import record_span
 from crossfeed.storage.layers import Layer, bundle_layers
 from crossfeed.storage.manifest import ManifestRef
-from crossfeed.storage.records import ViewRecord
+from crossfeed.storage.records import GroupRecord
 
 _MAX_CHAIN_LENGTH = 4
 """Pipelined versions in a row. Merges are committed and standbys follow only between two chains."""
@@ -40,6 +42,8 @@ _TIMEOUT_FACTOR_PER_MOVE = 6
 _logger = logging.getLogger(__name__)
 _DEFERRED_SIZE, _MIN_DEFERRED_SIZE_PER_RANGE = 512 << 10, 24 << 10
 """The bytes of a layer that may pass through the coordinator, which writes them with fewer requests."""
+_FILL_ROW_COUNT, _MIN_FILL_ROW_COUNT = 100_000, 5_000
+"""The rows that one step admits in each range: to all fills together, and at least to each."""
 
 
 @dataclass(frozen=True)
@@ -47,25 +51,29 @@ class VersionAttempt:
     """A try to get from the record `base` to the manifest `target`, with one of `runners` for each range."""
 
     attempt: Attempt
-    base: ViewRecord
+    base: GroupRecord
     target: ManifestRef
     runners: Sequence[ReplicaState]
     hot_key_row_count: int
     committed_sequence: int
+    inexact_mirrors: frozenset[str] = frozenset()
+    narrowed_tables: dict[str, TableSchema] = field(default_factory=dict)
 
-    def create_requests(
-        self, step_index: int, step_input: StepInput, access: StepAccess, record: ViewRecord
-    ) -> list[RunStep]:
+    def create_requests(self, step_index: int, planned: PlannedStep, record: GroupRecord) -> list[RunStep]:
         """Return each range's request. `record` has the results of the earlier steps."""
+        step_input, accesses = planned.step_input, planned.accesses.values()
+        fill_row_count = max(_FILL_ROW_COUNT // max(len(record.fills), 1), _MIN_FILL_ROW_COUNT)
         step = Step(
             record.next_row_id,
             step_input.has_partial_moves,
-            self.base.version is not None and not self.base.repair_causes,
-            access.accesses,
+            True,
+            {name: item for access in accesses for name, item in access.accesses.items()},
             record.hot_keys,
             self.hot_key_row_count,
             is_relaying_cheaper(len(self.runners), step_input.decoded_size),
             step_input.max_join_growth,
+            fills={name: Fill(*item, fill_row_count) for name, item in record.fills.items()},
+            inexact_mirrors=self.inexact_mirrors,
         )
         range_count, requests = len(self.runners), []
         max_deferred_size = max(_DEFERRED_SIZE // range_count, _MIN_DEFERRED_SIZE_PER_RANGE)
@@ -74,6 +82,7 @@ class VersionAttempt:
             receivers = (index for hop in hops for index in hop.receivers)
             lookup_targets = {
                 name: target
+                for access in accesses
                 for name, target in access.targets.items()
                 if get_lookup_range(name, range_count) == range_index
             }
@@ -91,24 +100,22 @@ class VersionAttempt:
                     self.committed_sequence,
                     max_deferred_size=max_deferred_size if step_index == 0 and range_count > 1 else 0,
                     row_slice=step_input.row_slice,
+                    plan_revision=record.plan_revision,
+                    narrowed_tables={
+                        name: self.narrowed_tables[name]
+                        for (name, _), _ in parts
+                        if name in self.narrowed_tables
+                    },
                 )
             )
         return requests
 
 
 @dataclass(frozen=True)
-class PlannedVersion:
-    """`accesses` has an item for each step, and may add steps without input to those of `schedule`."""
-
-    schedule: Schedule
-    accesses: Sequence[StepAccess]
-
-
-@dataclass(frozen=True)
 class _ComputedVersion:
     """`objects` are those of `layers` that the workers have not written."""
 
-    record: ViewRecord
+    record: GroupRecord
     layers: Sequence[Layer]
     objects: dict[str, bytes]
     change_count: int
@@ -118,21 +125,21 @@ class _ComputedVersion:
 
 @dataclass(frozen=True)
 class VersionChain:
-    """Runs consecutive versions on `runners`. `state` is the build's before the first."""
+    """Runs consecutive versions on `runners`. `state` is the group's before the first."""
 
-    store: ViewStore
+    store: GroupStore
     replicas: ReplicaSet
     runners: Sequence[ReplicaState]
-    access: AccessController
+    planner: VersionPlanner
     stragglers: StragglerDetector
     config: ClusterConfig
     state: transitions.BuildState
 
     async def commit_versions(
         self,
-        base: ViewRecord,
+        base: GroupRecord,
         first: PlannedVersion,
-        plan_successor: Callable[[ViewRecord], Awaitable[PlannedVersion | None]],
+        plan_successor: Callable[[GroupRecord], Awaitable[PlannedVersion | None]],
         handle_commit: Callable[[], None],
     ) -> None:
         """Commit `first`, and the successors that become due while their parents are being committed."""
@@ -140,7 +147,7 @@ class VersionChain:
         with ExitStack() as attempts:
             compute_version = functools.partial(self._compute_version, attempts, fallback_workers)
             version: _ComputedVersion | None = await compute_version(base, first)
-            for remaining_count in reversed(range(_MAX_CHAIN_LENGTH if len(first.accesses) == 1 else 1)):
+            for remaining_count in reversed(range(_MAX_CHAIN_LENGTH if len(first.steps) == 1 else 1)):
                 if version is None:
                     break
                 parent, version = version, None
@@ -163,25 +170,32 @@ class VersionChain:
             runner.set_head(self.store.record.manifest)
 
     async def _compute_version(
-        self, attempts: ExitStack, fallback_workers: set[Worker], base: ViewRecord, planned: PlannedVersion
+        self, attempts: ExitStack, fallback_workers: set[Worker], base: GroupRecord, planned: PlannedVersion
     ) -> _ComputedVersion:
         started_at, attempt_id = time.monotonic(), attempts.enter_context(self.store.start_attempt())
         target = self.store.get_target(attempt_id, len(self.runners), base.manifest)
         committed_sequence = self.store.record.manifest.sequence
         attempt = VersionAttempt(
-            attempt_id, base, target, self.runners, self.config.hot_key_rows, committed_sequence
+            attempt_id,
+            base,
+            target,
+            self.runners,
+            NO_LIMIT if planned.is_cooling_keys else self.config.hot_key_rows,
+            committed_sequence,
+            self.planner.list_inexact_mirrors(base),
+            self.planner.narrowed_tables,
         )
         for runner in self.runners:
             runner.has_failed_step = True
-        workers, steps = [runner.worker for runner in self.runners], planned.schedule.steps
-        layers, objects, record, change_count = [], dict[str, bytes](), planned.schedule.record, 0
-        for index, access in enumerate(planned.accesses):
-            step_input = steps[index] if index < len(steps) else StepInput()
+        workers = [runner.worker for runner in self.runners]
+        layers, objects, record, change_count = [], dict[str, bytes](), planned.record, 0
+        for index, step in enumerate(planned.steps):
+            step_input = step.step_input
             parts = [part for group in step_input.groups for _, part in group]
             # A step that is slow on the standby too is probably large. So each move waits longer.
             timeout = get_straggler_timeout(step_input.decoded_size)
             timeout *= _TIMEOUT_FACTOR_PER_MOVE**self.state.move_count
-            requests = attempt.create_requests(index, step_input, access, record)
+            requests = attempt.create_requests(index, step, record)
             # A retry is not forwarded, so that the peers of a worker that is cut off can report it.
             may_forward = self.state.delayed_since is None
             results = await run_step(
@@ -194,13 +208,13 @@ class VersionChain:
                 fallback_workers,
                 self.replicas.has_healthy_standby,
             )
-            record = self.access.add_results(transitions.add_step_results(record, results), access, results)
-            name_prefix = attempt_id.get_object_name(record.build, f"{index}-bundle")
+            record = self.planner.add_step_results(record, step, results)
+            name_prefix = attempt_id.get_object_name(record.group, f"{index}-bundle")
             layer, bundles = bundle_layers(name_prefix, [(r.pieces, r.deferred_data) for r in results])
             layers += [layer] if layer else []
             objects |= bundles
             change_count += sum(part.row_count for part in parts)
-        record = replace(transitions.withhold_blocked_publication(record, base), manifest=target)
+        record = self.planner.finish_version(base, replace(record, manifest=target), planned)
         return _ComputedVersion(record, layers, objects, change_count, started_at, time.monotonic())
 
     async def _commit_version(self, version: _ComputedVersion, handle_commit: Callable[[], None]) -> None:
@@ -213,7 +227,7 @@ class VersionChain:
         handle_commit()
         _logger.debug(
             "view %r applied %d changes on %d ranges in %.3f s, of which %.3f s in steps, for version %s",
-            record.name,
+            self.store.name,
             version.change_count,
             len(self.runners),
             time.monotonic() - version.started_at,

@@ -1,6 +1,6 @@
-"""The choice of what a view's next version reads.
+"""The choice of what a mirror set reads in its group's next version.
 
-A view first loads its initial copies and backfill chunks, table by table in the plan's order, and then
+A set first loads its initial copies and backfill chunks, table by table in the plan's order, and then
 follows the logs. Each table's replay has its own start.
 
 Invariant: a version's cursor in each log is at a checkpoint, so it holds whole transactions. A version
@@ -14,6 +14,7 @@ change reads another row or is to a keyless table, and that the view is not publ
 passed that point.
 """
 
+import math
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -94,6 +95,32 @@ class Schedule:
     record: ViewRecord
 
 
+@dataclass(frozen=True)
+class GroupLimits:
+    """What bounds the reads of all mirror sets of a group alike, so that equal cursors stay equal.
+
+    Attributes:
+        table_names: By source, the tables of all sets.
+        unfinished_log_count: The shards in which any set has segments to read.
+        aligned_at: If set, a read ends at the first position that includes every commit before that time.
+    """
+
+    table_names: Mapping[str, Collection[str]]
+    unfinished_log_count: int = 0
+    aligned_at: float | None = None
+
+
+def list_error_keys(table_names: Collection[str]) -> list[str]:
+    """Return the keys in `CaptureRecord.table_errors` that concern a reader of `table_names`."""
+    return [*table_names, *list_pair_keys(list(table_names))]
+
+
+def find_corrected_offset(capture: CaptureRecord, table_names: Collection[str]) -> LogOffset:
+    """Return where the last error of the tables ended. No version of their reader may stop before it."""
+    keys = list_error_keys(table_names) if capture.corrected_offsets else ()
+    return max(filter(None, map(capture.corrected_offsets.get, keys)), default=(0, 0))
+
+
 def _split_reads(reads: Sequence[Read], size_limit: int) -> list[list[Read]]:
     groups: list[list[Read]] = []
     size = 0
@@ -107,7 +134,11 @@ def _split_reads(reads: Sequence[Read], size_limit: int) -> list[list[Read]]:
 
 
 class Scheduler:
-    """Schedules one build, from the capture records of all its shards."""
+    """Schedules one mirror set, from the capture records of all its shards.
+
+    Attributes:
+        group_limits: None if the group has no other set, and is not aligned.
+    """
 
     def __init__(
         self,
@@ -122,6 +153,7 @@ class Scheduler:
         self._definition = definition
         self.captures = captures
         self._segments = segments
+        self.group_limits: GroupLimits | None = None
 
     def create_schedule(
         self, record: ViewRecord, step_size: int, is_consolidated: bool, held_sources: Collection[str] = ()
@@ -150,18 +182,12 @@ class Scheduler:
             capture.table_errors.get(key)
             for shard_id, capture in self.captures.items()
             if capture.table_errors
-            for key in self._list_error_keys(shard_id)
+            for key in list_error_keys(self._list_table_names(shard_id))
         )
         return next(filter(None, errors), None)
 
-    def _list_error_keys(self, shard_id: ShardId) -> list[str]:
-        names = [mirror.table.name for mirror in self._definition.get_captured_mirrors(shard_id)]
-        return [*names, *list_pair_keys(names)]
-
-    def _find_corrected_offset(self, shard_id: ShardId) -> LogOffset:
-        """Return where the last error of the build's tables ended. No version may stop before it."""
-        offsets = map(self.captures[shard_id].corrected_offsets.get, self._list_error_keys(shard_id))
-        return max(filter(None, offsets), default=(0, 0))
+    def _list_table_names(self, shard_id: ShardId) -> list[str]:
+        return [mirror.table.name for mirror in self._definition.get_captured_mirrors(shard_id)]
 
     def find_unfinished_logs(self, record: ViewRecord) -> list[ShardId]:
         """Return the shards that have segments after the cursors of `record`."""
@@ -182,7 +208,8 @@ class Scheduler:
         def has_replayed(cursor: Cursor) -> bool:
             shard_id = cursor.shard_id
             # An origin build of one table also stops at positions at which a pair of tables has an error.
-            if cursor.position.log_offset < self._find_corrected_offset(shard_id):
+            names = self._list_table_names(shard_id)
+            if cursor.position.log_offset < find_corrected_offset(self.captures[shard_id], names):
                 return False
             if (
                 cursor.position.log_offset
@@ -341,7 +368,12 @@ class Scheduler:
         # One range reads all of a shard's share, so that share is also bounded on its own.
         group_size = _CONSOLIDATED_LIMITS.size if is_consolidated else min(step_size, 2 * STEP_SIZE_PER_RANGE)
         # Few shards use all of their share, so the shares may add up to more than a step.
-        share = min(group_size, 2 * step_size // max(1, len(self.find_unfinished_logs(record))))
+        log_count = (
+            self.group_limits.unfinished_log_count
+            if self.group_limits
+            else len(self.find_unfinished_logs(record))
+        )
+        share = min(group_size, 2 * step_size // max(1, log_count))
         limits = _CONSOLIDATED_LIMITS if is_consolidated else _Limits(share, _MAX_SEGMENTS_PER_VERSION)
         self._prefetch_segments(record)
         for cursor in record.cursors:
@@ -412,7 +444,12 @@ class Scheduler:
             (mirror, starts[mirror.name].sequence if mirror.name in starts else 0)
             for mirror in self._definition.get_captured_mirrors(shard_id)
         ]
-        minimum_offset = max(minimum_offset or (0, 0), self._find_corrected_offset(shard_id))
+        group = self.group_limits
+        names = group.table_names[shard_id.source] if group else self._list_table_names(shard_id)
+        minimum_offset = max(minimum_offset or (0, 0), find_corrected_offset(capture, names))
+        aligned_at = math.inf if group is None or group.aligned_at is None else group.aligned_at
+        if cursor.complete_at >= aligned_at and cursor.position.log_offset > minimum_offset:
+            return [], cursor
         reads: list[Read] = []
         size = 0
         for sequence in range(cursor.sequence, capture.log.next_sequence):
@@ -420,8 +457,9 @@ class Scheduler:
             for mirror, first_sequence in first_sequences:
                 if sequence >= first_sequence and (part := segment.parts.get(mirror.table.name)):
                     reads.append(((mirror.name, shard_id.shard), part))
-                    size += part.decoded_size
+            size += sum(part.decoded_size for name, part in segment.parts.items() if name in names)
             is_full = size >= limits.size or sequence - cursor.sequence >= limits.segment_count
+            is_full |= segment.complete_at >= aligned_at
             # Several segments can end at one position, so only a later one proves that all have been read.
             if is_full and segment.position and segment.position.log_offset > minimum_offset:
                 complete_at = _advance_time(cursor.complete_at, segment.complete_at, self._get_time())

@@ -5,6 +5,8 @@ too much, before it builds the rows. The next attempt reads the same chunks in s
 The tables keep their order, so those steps equal a backfill with smaller chunks.
 """
 
+from collections.abc import Iterable
+
 from crossfeed.cluster.coordinator.steps.scheduling import Read, Schedule, StepInput
 from crossfeed.model.operations import Aggregate, TopRows
 from crossfeed.model.plan import Plan, Stage
@@ -15,9 +17,9 @@ _MAX_SPLIT_COUNT = 2
 """After this many splits the steps have no limit, since a single row may exceed it."""
 
 
-def split_backfill_step(plan: Plan, schedule: Schedule, split_count: int) -> Schedule:
+def split_backfill_step(plans: Iterable[Plan], schedule: Schedule, split_count: int) -> Schedule:
     """`schedule` reads only chunks, which workers have refused `split_count` times."""
-    if not schedule.steps or _joins_updated_rows(plan):
+    if not schedule.steps or any(map(_joins_updated_rows, plans)):
         return schedule
     [step], slice_count = schedule.steps, _SPLIT_FACTOR**split_count
     max_growth = _MAX_JOIN_GROWTH if split_count < _MAX_SPLIT_COUNT else None

@@ -4,9 +4,8 @@ import asyncio
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
-from crossfeed.cluster.coordinator.commits.view_store import ViewStore, open_view_record
+from crossfeed.cluster.coordinator.commits.group_store import GroupStore, open_group_record
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.runtime.node import ignore_message
 from crossfeed.cluster.transport.messages import LayersMerged
@@ -16,7 +15,6 @@ from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS
 from crossfeed.model.positions import Checkpoint, Position
-from crossfeed.model.row_errors import ErrorSample, ViewErrors
 from crossfeed.storage.encoding import Extent
 from crossfeed.storage.layers import Piece, PieceKind
 from crossfeed.storage.manifest import read_added_layers, read_manifest
@@ -24,25 +22,25 @@ from crossfeed.storage.metadata_store import ABSENT, SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
+    NO_STORED_VIEW,
     CaptureRecord,
     Cursor,
     ShardId,
     Stream,
-    ViewDefinition,
+    ViewRecord,
+    get_view_key,
     read_view_snapshot,
 )
-from tests.planner.catalog import plan_sql
 
 CONFIG = Config.model_construct(views={})
-DEFINITION = ViewDefinition("view", 1, "", (), plan_sql("SELECT order_id FROM erp.orders"))
 
 
 def test_later_layers_are_merged_during_a_long_merge_and_only_live_objects_remain(tmp_path):
     objects = LocalObjectStore(tmp_path)
     storage = PipelineStorage("pipeline", SqliteMetadataStore(tmp_path / "metadata"), objects)
     membership = Membership(range_count=1, standby_count=0, shrink_delay=0)
-    record = open_view_record(storage, read_view_snapshot(storage.metadata), DEFINITION, 1)
-    store = ViewStore(storage, record, DEFINITION.plan, membership)
+    record = open_group_record(storage, read_view_snapshot(storage.metadata), 1, 1)
+    store = GroupStore(storage, record, "view", membership)
     first_merge_may_end, merges, commit_count = asyncio.Event(), [], 0
 
     def write_layer(name, first_commit, count):
@@ -95,31 +93,16 @@ def test_later_layers_are_merged_during_a_long_merge_and_only_live_objects_remai
     assert [p.extent.offset + index for p in pieces for index in range(p.row_count)] == [*range(commit_count)]
 
 
-def test_version_that_an_error_holds_keeps_its_reported_time(tmp_path):
-    storage = PipelineStorage("id", SqliteMetadataStore(tmp_path / "metadata"), LocalObjectStore(tmp_path))
-    record = open_view_record(storage, read_view_snapshot(storage.metadata), DEFINITION, 1)
-    store = ViewStore(storage, record, DEFINITION.plan, Membership(1, 0, 0))
-
-    def build_record(version, complete_at, **fields):
-        cursor = Cursor(ShardId("erp", 0), version, Position(1, version), "", complete_at)
-        return replace(store.record, version=version, cursors=(cursor,), **fields)
-
-    asyncio.run(store.commit_record(build_record(1, 100.0)))
-    store.get_published_record(build_record(1, 200.0))
-    asyncio.run(store.commit_record(build_record(2, 300.0, errors=ViewErrors(ErrorSample(count=1)))))
-    stored = read_view_snapshot(storage.metadata).records[1]
-    for item in (stored, store.get_published_record(store.record)):
-        assert (item.version, item.cursors[0].complete_at) == (1, 200.0)
-
-
 def read_time_of_first_version(tmp_path, capture_offset):
     """The version is at offset 5, and is stored as in format 2."""
     storage = PipelineStorage("id", SqliteMetadataStore(tmp_path / "metadata"), LocalObjectStore(tmp_path))
     shard_id, checkpoint = ShardId("erp", 0), Checkpoint(Position(1, capture_offset), b"")
     capture = CaptureRecord(1, Stream("log"), Stream("state"), checkpoint, complete_at=100.0)
     storage.metadata.compare_and_swap(shard_id.key, ABSENT, msgspec.msgpack.encode(capture))
-    record = open_view_record(storage, read_view_snapshot(storage.metadata), DEFINITION, 1)
-    record.write(replace(record.value, version=1, cursors=(Cursor(shard_id, 0, Position(1, 5), "", 0.0),)))
+    record = ViewRecord(
+        "view", 1, 1, NO_STORED_VIEW, 1, cursors=(Cursor(shard_id, 0, Position(1, 5), "", 0.0),)
+    )
+    storage.metadata.compare_and_swap(get_view_key(1), ABSENT, msgspec.msgpack.encode(record))
     [cursor] = read_view_snapshot(storage.metadata).records[1].cursors
     return cursor.complete_at
 
@@ -137,8 +120,8 @@ def test_history_after_a_restore_does_not_continue_a_lost_version(tmp_path):
 
     def commit_versions(directory, version_count):
         storage = PipelineStorage("id", SqliteMetadataStore(directory / "metadata"), objects)
-        record = open_view_record(storage, read_view_snapshot(storage.metadata), DEFINITION, 1)
-        store = ViewStore(storage, record, DEFINITION.plan, Membership(1, 0, 0))
+        record = open_group_record(storage, read_view_snapshot(storage.metadata), 1, 1)
+        store = GroupStore(storage, record, "view", Membership(1, 0, 0))
         for _ in range(version_count):
             with store.start_attempt() as attempt:
                 asyncio.run(store.commit_layers(store.record, store.get_target(attempt, 1), [()]))

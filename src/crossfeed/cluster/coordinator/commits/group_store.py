@@ -1,4 +1,4 @@
-"""The coordinator's hold on one build's durable state: commits, compaction and garbage collection."""
+"""The coordinator's hold on one group's durable state: commits, compaction and garbage collection."""
 
 import asyncio
 import itertools
@@ -17,10 +17,8 @@ from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.runtime.backoff import Backoff
 from crossfeed.cluster.transport.messages import Attempt, MergeLayers
 from crossfeed.config.pipeline import Config
-from crossfeed.engine.relations.layout import build_layouts, build_stored_view
 from crossfeed.model.errors import CrossfeedError, TransientError, UnreadableObjectError
 from crossfeed.model.partitions import ALL_PARTITIONS
-from crossfeed.model.plan import Plan
 from crossfeed.storage.compaction import choose_layers_to_merge
 from crossfeed.storage.export_record import read_export_pins
 from crossfeed.storage.layers import Layer
@@ -28,10 +26,7 @@ from crossfeed.storage.manifest import Manifest, ManifestRef, choose_part_count,
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
-    Cursor,
-    PartialMirror,
-    ViewDefinition,
-    ViewRecord,
+    GroupRecord,
     ViewSnapshot,
     get_view_key,
 )
@@ -56,40 +51,22 @@ class _Merge:
     is_committed: asyncio.Event = field(default_factory=asyncio.Event)
 
 
-def open_view_record(
-    storage: PipelineStorage, views: ViewSnapshot, definition: ViewDefinition, epoch: int
-) -> OwnedRecord[ViewRecord]:
-    """Create the build's record, or continue the one in `views`, which was read after the fencing."""
-    key = get_view_key(definition.build)
-    if stored := views.records.get(definition.build):
-        revision = views.record_revisions[definition.build]
-        unpublished = stored.unpublished and replace(stored.unpublished, epoch=epoch)
-        record = replace(stored, epoch=epoch, unpublished=unpublished)
-        if record.version is None:  # Release 0.3.0 may have begun the build.
-            record = replace(record, position_scopes=definition.position_scopes or {})
-        return OwnedRecord(storage.metadata, key, record, revision)
-    return OwnedRecord.acquire(storage.metadata, key, ViewRecord, lambda _: _create_record(definition, epoch))
+def open_group_record(
+    storage: PipelineStorage, views: ViewSnapshot, group: int, epoch: int
+) -> OwnedRecord[GroupRecord]:
+    """Create the group's record, or continue the one in `views`, which was read after the fencing."""
+    key = get_view_key(group)
+    if stored := views.groups.get(group):
+        return OwnedRecord(storage.metadata, key, replace(stored, epoch=epoch), views.record_revisions[group])
+    return OwnedRecord.acquire(storage.metadata, key, GroupRecord, lambda _: GroupRecord(group, epoch))
 
 
-def _create_record(definition: ViewDefinition, epoch: int) -> ViewRecord:
-    return ViewRecord(
-        definition.name,
-        definition.build,
-        epoch,
-        build_stored_view(definition.plan),
-        partial_mirrors={
-            name: PartialMirror(estimate.path, estimate.needs_lookups(estimate.path))
-            for name, estimate in definition.estimates.items()
-            if estimate.path != "mirror"
-        },
-        position_scopes=definition.position_scopes or {},
-    )
-
-
-class ViewStore:
+class GroupStore:
     """Construction reads the manifest, and blocks. One task calls the `commit_*` methods.
 
     Attributes:
+        name: That of the group, for messages.
+        relations: Whether each relation of the group is replicated, by its name. Merges drop all others.
         load_error: Why the manifests could not be read. Until it is None, nothing may be committed or run.
         unreadable_object_names: The objects that a merge has found missing or corrupt, until one reads them.
     """
@@ -97,17 +74,17 @@ class ViewStore:
     def __init__(
         self,
         storage: PipelineStorage,
-        record: OwnedRecord[ViewRecord],
-        plan: Plan,
+        record: OwnedRecord[GroupRecord],
+        name: str,
         membership: Membership,
         known_manifest: Manifest | None = None,
     ) -> None:
         self._objects = storage.objects
         self._metadata = storage.metadata
         self._record = record
-        self.update_plan(plan)
+        self.name = name
         self._membership = membership
-        self._build = record.value.build
+        self._group = record.value.group
         self.load_error: TransientError | None = None
         self.unreadable_object_names: set[str] = set()
         self.try_load_manifests(known_manifest)
@@ -116,43 +93,26 @@ class ViewStore:
         self._attempt_numbers = itertools.count(1)
         self._running_attempts: set[Attempt] = set()
         self._merges: list[_Merge] = []
-        self._replicated_names = {name for name, item in build_layouts(plan).items() if item.is_replicated}
+        self.relations: Mapping[str, bool] | None = None
         self._garbage = GarbageTracker(record.value.epoch)
         self._listing_backoff = Backoff(*_LISTING_DELAYS)
         self._pins: list[int] = []
-        self._published_cursors = record.value.cursors
 
     @property
-    def record(self) -> ViewRecord:
-        return self._record.value.latest
+    def record(self) -> GroupRecord:
+        return self._record.value
 
     def try_load_manifests(self, known_manifest: Manifest | None = None) -> None:
         record = self._record.value
         try:
             self._manifest: Manifest = read_manifest(self._objects, record.manifest, known=known_manifest)
-            self._published_manifest = self._manifest
-            if record.unpublished:
-                self._manifest = read_manifest(self._objects, record.unpublished.manifest)
+            self._kept_manifests = {
+                head: read_manifest(self._objects, head) for head in record.list_kept_manifests()
+            }
         except TransientError as error:
             self.load_error = error
         else:
             self.load_error = None
-
-    def get_published_record(self, latest: ViewRecord) -> ViewRecord:
-        """Return `latest` as it is stored and reported to readers.
-
-        If they stay at the stored version, it keeps the `complete_at` times that they were last told.
-        """
-        stored, cursors = self._record.value, self._published_cursors
-        if _list_positions(cursors) == _list_positions(stored.cursors):
-            stored = replace(stored, cursors=cursors)
-        record = stored.advance(replace(latest, stored_view=self._stored_view))
-        self._published_cursors = record.cursors
-        return record
-
-    def update_plan(self, plan: Plan) -> None:
-        """Publish the columns of `plan` with the next version. An enum can gain values while a build runs."""
-        self._stored_view = build_stored_view(plan)
 
     @contextmanager
     def start_attempt(self) -> Iterator[Attempt]:
@@ -180,16 +140,17 @@ class ViewStore:
         self, attempt: Attempt, range_count: int, parent: ManifestRef | None = None
     ) -> ManifestRef:
         """Return the manifest that `attempt` will commit after `parent`, by default the committed one."""
-        name = attempt.get_object_name(self._build, self._manifest_suffix)
+        name = attempt.get_object_name(self._group, self._manifest_suffix)
         return ManifestRef((parent or self._manifest.head).sequence + 1, name, choose_part_count(range_count))
 
-    async def commit_record(self, record: ViewRecord) -> None:
+    async def commit_record(self, record: GroupRecord) -> None:
         """Commit a version whose rows have not changed."""
-        await asyncio.to_thread(self._record.write, self.get_published_record(record))
+        await asyncio.to_thread(self._record.write, record)
+        self._update_kept_manifests()
 
     async def commit_layers(
         self,
-        record: ViewRecord,
+        record: GroupRecord,
         target: ManifestRef,
         layers: Sequence[Layer],
         objects: Mapping[str, bytes] | None = None,
@@ -201,8 +162,7 @@ class ViewStore:
     async def commit_finished_merge(self) -> None:
         """Put a result of compaction, if there is one, in place of the layers that it merged."""
         merge = next((item for item in self._merges if item.layer is not None), None)
-        # Capture reads the manifest's objects for a repair, and holds no pin.
-        if merge is None or merge.layer is None or self.record.repair_causes:
+        if merge is None or merge.layer is None:
             return
         with self.start_attempt() as attempt:
             target = self.get_target(attempt, self._membership.range_count)
@@ -224,7 +184,9 @@ class ViewStore:
                 if state == checked_state or not self._membership.compactors:
                     continue
                 first_index = self._merges[-1].end if self._merges else 0
-                bounds = choose_layers_to_merge(self._manifest.layers[first_index:], first_index > 0)
+                bounds = choose_layers_to_merge(
+                    self._manifest.layers[first_index:], first_index > 0, self.relations
+                )
                 if bounds and len(self._merges) < _MAX_MERGE_COUNT:
                     self._merges.append(_Merge(first_index + bounds[0], first_index + bounds[1]))
                     tasks.create_task(self._run_merge(self._merges[-1]))
@@ -241,28 +203,30 @@ class ViewStore:
                     await self._list_objects()
                 if not self._garbage.has_dead_objects:
                     continue
-                arguments = (self._metadata, get_config(), self._build, time.time())
+                builds = self.record.outputs.keys()
+                arguments = (self._metadata, get_config(), builds, time.time())
                 pins = await asyncio.to_thread(read_export_pins, *arguments)
-                pins += [*self._pins, *get_replica_pins(), *self._membership.get_gateway_pins(self._build)]
-                published = self._published_manifest
-                kept_names = set() if published is self._manifest else published.get_object_names()
+                pins += [*self._pins, *get_replica_pins()]
+                pins += [pin for build in builds for pin in self._membership.get_gateway_pins(build)]
+                kept_names = {n for item in self._kept_manifests.values() for n in item.get_object_names()}
                 if garbage := self._garbage.pop_garbage(pins, time.monotonic(), kept_names):
                     await asyncio.to_thread(self._objects.delete, garbage)
             except TransientError as error:
                 self._listing_backoff.reset()
-                _logger.warning("garbage collection of view %r failed: %s", self.record.name, error)
+                _logger.warning("garbage collection of view %r failed: %s", self.name, error)
 
     async def _list_objects(self) -> None:
         started_at = time.monotonic()
-        names = await asyncio.to_thread(self._objects.list_names, get_view_key(self._build))
-        initial_copies = () if self.record.cursors else self.record.initial_copies.values()
+        names = await asyncio.to_thread(self._objects.list_names, get_view_key(self._group))
+        loading = [item for item in self.record.mirror_sets.values() if not item.cursors]
+        initial_copies = [copy for item in loading for copy in item.initial_copies.values()]
         attempts = self._running_attempts | {
             Attempt.parse_object_name(initial_copy.name_prefix) for initial_copy in initial_copies
         }
         self._garbage.add_listing(names, self._manifest, attempts, time.monotonic())
         self._listing_backoff.record_attempt((time.monotonic() - started_at) / _MAX_BACKGROUND_SHARE)
 
-    async def _commit_manifest(self, record: ViewRecord, write_manifest: Callable[[], Manifest]) -> None:
+    async def _commit_manifest(self, record: GroupRecord, write_manifest: Callable[[], Manifest]) -> None:
         def commit() -> tuple[Manifest, set[str]]:
             previous, manifest = self._manifest, write_manifest()
             self._write_record(replace(record, manifest=manifest.head))
@@ -270,36 +234,45 @@ class ViewStore:
                 return manifest, set()  # Only a node with a snapshot removes objects.
             return manifest, previous.get_object_names() - manifest.get_object_names()
 
+        previous = self._manifest
         self._manifest, dead_names = await asyncio.to_thread(commit)
-        if self._record.value.unpublished is None:
-            self._published_manifest = self._manifest
+        self._update_kept_manifests(previous)
         self._garbage.add_dead_objects(dead_names, self._manifest.head.sequence, time.monotonic())
 
-    def _write_record(self, record: ViewRecord) -> None:
-        if self.record.initial_copies:
+    def _update_kept_manifests(self, *earlier: Manifest) -> None:
+        """A view freezes, and a repair begins, at the manifest of the previous commit."""
+        known = self._kept_manifests | {item.head: item for item in earlier}
+        self._kept_manifests = {head: known[head] for head in self.record.list_kept_manifests()}
+
+    def _write_record(self, record: GroupRecord) -> None:
+        if any(item.initial_copies for item in self.record.mirror_sets.values()):
             self._listing_backoff.reset()  # No manifest has their objects, so only a listing finds them.
-        self._record.write(self.get_published_record(record))
+        self._record.write(record)
 
     async def _run_merge(self, merge: _Merge) -> None:
         try:
             with self.start_attempt() as attempt:
                 layers = self._manifest.layers[merge.start : merge.end]
-                name_prefix = attempt.get_object_name(self._build, "merged")
-                whole = MergeLayers(layers, ALL_PARTITIONS, name_prefix)
+                name_prefix = attempt.get_object_name(self._group, "merged")
+                relations = self.relations
+                live_layers = tuple(
+                    tuple(piece for piece in layer if relations is None or piece.relation in relations)
+                    for layer in layers
+                )
+                replicated_names = {
+                    name for name, is_replicated in (relations or {}).items() if is_replicated
+                }
+                whole = MergeLayers(live_layers, ALL_PARTITIONS, name_prefix)
                 range_count = self._membership.range_count
-                parts = await asyncio.to_thread(split_merge, whole, range_count, self._replicated_names)
+                parts = await asyncio.to_thread(split_merge, whole, range_count, replicated_names)
                 merge.layer = await run_merges(parts, self._membership)
                 self.unreadable_object_names -= {
                     piece.extent.object_name for layer in layers for piece in layer
                 }
                 await merge.is_committed.wait()
         except CrossfeedError as error:
-            _logger.warning("compaction of view %r failed: %s", self.record.name, error)
+            _logger.warning("compaction of view %r failed: %s", self.name, error)
             if isinstance(error, UnreadableObjectError):
                 self.unreadable_object_names.add(error.object_name)
             await asyncio.sleep(_MERGE_RETRY_DELAY)
             self._merges.remove(merge)
-
-
-def _list_positions(cursors: Sequence[Cursor]) -> list[Cursor]:
-    return [replace(cursor, complete_at=0.0, unknown_lag_cause="") for cursor in cursors]
