@@ -1,7 +1,6 @@
 # A view joins its group by a fill, not by a merge
 
-Status: the engine's part is built and tested, in the commits `38d7f270..6bb93646` of main's history. No coordinator uses it yet, so it is not in the tree: `git cherry-pick` that range to continue.
-[Format 3](../storage/format-3.md) has the records.
+[Groups](../cluster/groups.md) has the coordinator's part, and the records.
 
 ## Problem
 

@@ -1,7 +1,8 @@
 # Format 3: groups, explicit phases, and objects that are sufficient
 
-Status: a design, which may change until it is released. The options were compared by reasoning, apart from [the fill](../engine/groups-fill-in-place.md). Commit 6bb93646 has `GroupState`, its pure
-transitions and their property test. No coordinator uses them yet, so they are not in the tree.
+> Superseded in part by [Groups](../cluster/groups.md), which has what was built: mirror sets in place of mirror phases, no state in nodes, and no migration step. The output phases and their invariants are as below.
+
+This is the design from before the coordinator's part was written. The options were compared by reasoning, apart from [the fill](../engine/groups-fill-in-place.md).
 
 ## Problem
 
