@@ -1,145 +1,178 @@
-"""Views in one dataflow, against a dataflow for each, in one thread and without stored layers.
+"""Views of the freight data in one dataflow, in one thread, with encoded layers and without sockets.
 
-    python benchmarks/groups.py ORDER_COUNT changes|add
+    python benchmarks/groups.py changes|fan-outs|add VIEW_SET ORDER_COUNT [CHANGES_PER_STEP]
 
-`changes` times 20 views under updates. `add` times a new view, in place and as a dataflow of its own.
+`changes` times the test bed's mix of inserts, updates and deletes. `fan-outs` times a change to the tier of
+30% of the orders, and a new rate card. `add` times the fill of the set's last view. See `group_views.py`.
 """
 
+import os
 import sys
+import tempfile
 import time
+from pathlib import Path
 
 import numpy as np
-import pyarrow as pa
+from group_views import VIEW_SETS
 
+from crossfeed.columnar.arena import set_arena_directory
 from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.joins.fill import ALL_ROWS, NO_ROWS, Fill
 from crossfeed.engine.local_steps import run_local_step
 from crossfeed.engine.step import Step
-from crossfeed.model.changes import Changes
+from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.partitions import ALL_PARTITIONS
+from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import Column, TableDescription, TableSchema
 from crossfeed.planner.groups import add_to_group, create_group
 from crossfeed.planner.planner import plan_view
+from crossfeed.storage.encoding import compress_table
+from crossfeed.testbed.freight.tables import LARGE_CUSTOMER_ID, TABLES, FreightSize
 
-ORDER_COUNT, SLICE_ROW_COUNT, CHANGE_COUNT = int(sys.argv[1]), 250_000, 10_000
+COMMAND, VIEWS, ORDER_COUNT = sys.argv[1], VIEW_SETS[sys.argv[2]], int(sys.argv[3])
+CHANGE_COUNT = int(sys.argv[4]) if len(sys.argv) > 4 else 200_000
+SIZE = FreightSize(ORDER_COUNT, ORDER_COUNT * 3 // 10, max_tiers=100_000)
+SLICE_ROW_COUNT, HISTORY_SECONDS = 250_000, 720 * 86_400
+CHANGE_SHARES = {"orders": 0.8, "shipments": 0.2}
 RANDOM = np.random.default_rng(7)
-COLUMNS = {
-    "tiers": {"customer_id": None, "tier": 4},
-    "shipments": {"shipment_id": None, "order_id": ORDER_COUNT, "city": 500},
-    "orders": {"order_id": None, "customer_id": 100_000, "amount": 10**6, "status": 7, "day": 2000},
-}
-ROW_COUNTS = {"tiers": 100_000, "shipments": ORDER_COUNT * 3 // 10, "orders": ORDER_COUNT}
-JOINED = "db.orders o LEFT JOIN db.shipments s USING (order_id) LEFT JOIN db.tiers t USING (customer_id)"
-ALL_COLUMNS_SQL = f"SELECT o.*, city, tier FROM {JOINED}"
-JOIN_SQL = [f"SELECT order_id, amount, city, tier FROM {JOINED} WHERE status = {n}" for n in range(7)]
-JOIN_SQL += [f"SELECT order_id, amount * 2 AS twice FROM db.orders WHERE day < {n}" for n in (100, 500)]
-KEYS = ["day", "status", "customer_id", "day, status", "customer_id, status"]
-AGGREGATE_SQL = [f"SELECT {keys}, sum(amount) AS total FROM db.orders GROUP BY ALL" for keys in KEYS]
-KEYS = ["tier", "city", "tier, day", "city, status", "tier, city"]
-AGGREGATE_SQL += [f"SELECT {keys}, sum(amount) AS total FROM {JOINED} GROUP BY ALL" for keys in KEYS]
 
 
-def describe_table(_, name_parts):
-    [name] = name_parts
-    columns = tuple(Column(column, "BIGINT") for column in COLUMNS[name])
-    return TableDescription(TableSchema("db", name, columns, (columns[0].name,)), ROW_COUNTS[name])
+class Table:
+    """A source table. Changes prefer recent rows."""
 
+    def __init__(self, name):
+        self.definition, self.row_count = TABLES[name], SIZE.get_row_count(name)
+        self.codes = np.empty((self.row_count + 20 * CHANGE_COUNT, len(self.definition.code_names)), np.int32)
+        for start in range(0, len(self.codes), SLICE_ROW_COUNT):
+            keys = np.arange(start, min(start + SLICE_ROW_COUNT, len(self.codes)))
+            self.codes[keys] = self._generate_codes(keys)
+        rows = open_private_database().from_arrow(self.render_rows(np.arange(1)))
+        columns = tuple(map(Column, rows.columns, map(str, rows.types)))
+        schema = TableSchema(self.definition.source, name, columns, (columns[0].name,))
+        self.description = TableDescription(schema, self.row_count)
 
-def create_rows(table_name, keys):
-    """Values are skewed: the first tenth of a column's range has a third of the rows."""
-    return pa.table(
-        {
-            name: (RANDOM.random(len(keys)) ** 2 * count).astype(np.int64) if count else keys
-            for name, count in COLUMNS[table_name].items()
-        }
-    )
+    def _generate_codes(self, keys):
+        is_order = self.definition.name == "orders"
+        order_ids = keys * 10 * HISTORY_SECONDS // ORDER_COUNT if is_order else keys * 10 // 3
+        return np.column_stack(self.definition.generate_codes(RANDOM, SIZE, order_ids))
+
+    def render_rows(self, keys):
+        return self.definition.render_rows(keys, self.codes[keys])
+
+    def generate_changes(self, change_count):
+        keys, operations = [], []
+        for kind in self.definition.change_kinds:
+            count = int(change_count * kind.share)
+            if kind.operation == "insert":
+                keys.append(np.arange(self.row_count, self.row_count + count))
+                self.row_count += count
+            else:
+                keys.append(
+                    ((1 - RANDOM.random(count) ** 3) * self.row_count).astype(np.int64) % self.row_count
+                )
+                indexes = list(map(self.definition.code_names.index, kind.columns))
+                self.codes[np.ix_(keys[-1], indexes)] = self._generate_codes(keys[-1])[:, indexes]
+            operations.append(
+                np.full(count, Operation.DELETE if kind.operation == "delete" else Operation.UPSERT)
+            )
+        order = RANDOM.permutation(sum(map(len, keys)))
+        return Changes(
+            self.render_rows(np.concatenate(keys)[order]), np.concatenate(operations)[order].astype(np.uint8)
+        )
 
 
 class Group:
-    def __init__(self, plans):
-        self.plans = create_group(plans)
-        self.dataflow = Dataflow(self.plans, [ALL_PARTITIONS], 0)
-        self._next_row_id, self._version = 1, 0
-        for name, row_count in ROW_COUNTS.items():
-            for start in range(0, row_count, SLICE_ROW_COUNT):
-                self.run_step(
-                    name, create_rows(name, np.arange(start, min(start + SLICE_ROW_COUNT, row_count)))
-                )
+    """`cpu_seconds` and `layer_size` cover the dataflow and the encoding of its deltas."""
 
-    def run_step(self, table_name, rows, fills=None):
-        changes = {
-            (mirror.name, 0): Changes.from_rows(rows.select(mirror.table.arrow_schema.names))
-            for plan in self.plans
-            for mirror in plan.mirrors
-            if mirror.table.name == table_name
+    def __init__(self, plans, tables):
+        self.plans, self.tables = create_group(plans), tables
+        self.dataflow = Dataflow(self.plans, [ALL_PARTITIONS], 0)
+        self._next_row_id, self._version, self.cpu_seconds, self.layer_size = 1, 0, 0.0, 0
+        for name in ("rates", "tiers", "shipments", "orders"):
+            for start in range(0, tables[name].row_count, SLICE_ROW_COUNT):
+                keys = np.arange(start, min(start + SLICE_ROW_COUNT, tables[name].row_count))
+                self.run_step({name: Changes.from_rows(tables[name].render_rows(keys))})
+
+    def run_step(self, changes, fills=None):
+        inputs = {
+            (mirror.name, 0): Changes(
+                part.rows.select(mirror.table.arrow_schema.names).cast(mirror.table.arrow_schema),
+                part.operations,
+            )
+            for mirror in {item.name: item for plan in self.plans for item in plan.mirrors}.values()
+            if (part := changes.get(mirror.table.name))
         }
-        step = Step(self._next_row_id, False, True, fills=fills or {})
-        [result] = run_local_step([self.dataflow], step, changes)
+        started_at, step = time.process_time(), Step(self._next_row_id, False, True, fills=fills or {})
+        [result] = run_local_step([self.dataflow], step, inputs, write_delta=self._encode_delta)
         self._next_row_id, self._version = result.next_row_id, self._version + 1
         self.dataflow.end_version(self._version)
         self.dataflow.commit(self._version)
+        self.cpu_seconds += time.process_time() - started_at
+        assert not any(errors.blocking.count for errors in result.errors.values())
         return result
 
-    def update_orders(self, fills=None):
-        keys = np.unique((RANDOM.random(CHANGE_COUNT) ** 3 * ORDER_COUNT).astype(np.int64))
-        return self.run_step("orders", create_rows("orders", keys), fills)
+    def _encode_delta(self, _, delta):
+        self.layer_size += sum(len(compress_table(rows)) for rows in (delta.deleted, delta.inserted) if rows)
 
-    def count_rows(self):
-        return sum(np.count_nonzero(item.states) for item in self.dataflow.relations.values())
+    def change_tables(self, fills=None):
+        changes = {
+            n: self.tables[n].generate_changes(CHANGE_COUNT * share) for n, share in CHANGE_SHARES.items()
+        }
+        return self.run_step(changes, fills)
 
-    def add_view(self, plan):
-        """Return the seconds of the change of plans, and of each step until the view is filled."""
-        started_at, old_names = time.perf_counter(), set(self.dataflow.relations)
-        self.plans.append(add_to_group(plan, self.plans))
-        self.dataflow.set_plans(self.plans)
-        stages = [
-            s for s in self.plans[-1].join_stages if s.name not in old_names and s.inputs[0] in old_names
-        ]
-        fills = {stage.name: Fill(NO_ROWS, NO_ROWS, SLICE_ROW_COUNT) for stage in stages}
-        times = [started_at, time.perf_counter()]
-        while fills:
-            proposals = self.update_orders(fills).watermarks
-            fills = {
-                name: fill._replace(before=fill.after, after=proposals[name])
-                for name, fill in fills.items()
-                if fill.after != ALL_ROWS
-            }
-            times.append(time.perf_counter())
-        return np.diff(times)
-
-
-def plan_sql(sql):
-    return plan_view("view", {"view": sql}, describe_table)
-
-
-def time_changes(plans):
-    """Return the CPU microseconds for one change, and the stored rows."""
-    group = Group(plans)
-    started_at = time.process_time()
-    for _ in range(30):
-        group.update_orders()
-    return np.array([(time.process_time() - started_at) / 30 / CHANGE_COUNT * 1e6, group.count_rows()])
-
-
-def compare_changes():
-    for title, views in (("10 joins", [ALL_COLUMNS_SQL, *JOIN_SQL]), ("10 aggregates", AGGREGATE_SQL)):
-        plans = list(map(plan_sql, views))
-        apart, together = sum(time_changes([plan]) for plan in plans), time_changes(plans)
-        print(f"{title}: apart {apart[0]:.1f} us, {apart[1]:,.0f} rows;", end=" ")
-        print(f"together {together[0]:.1f} us, {together[1]:,.0f} rows")
-
-
-def compare_additions():
-    for title, sql in (("join", JOIN_SQL[0]), ("aggregate", AGGREGATE_SQL[7])):
-        group = Group([plan_sql(ALL_COLUMNS_SQL)])
-        row_count, seconds = group.count_rows(), group.add_view(plan_sql(sql))
-        started_at, apart = time.perf_counter(), Group([plan_sql(sql)])
-        print(
-            f"{title}: apart {time.perf_counter() - started_at:.1f} s, {apart.count_rows():,} rows;", end=" "
+    def describe_state(self):
+        row_count = sum(np.count_nonzero(item.states) for item in self.dataflow.relations.values())
+        files = [path for path in Path("/proc/self/fd").iterdir() if "(deleted)" in os.path.realpath(path)]
+        return (
+            f"{row_count / 1e6:.1f}M rows, {sum(path.stat().st_blocks for path in files) * 512 / 1e6:.0f} MB"
         )
-        print(f"in place {seconds.sum():.1f} s, {group.count_rows() - row_count:,} rows,", end=" ")
-        print(f"steps of {np.median(seconds):.2f} s, at most {seconds.max():.2f} s")
+
+
+def time_changes(group):
+    group.change_tables()
+    group.cpu_seconds, group.layer_size, step_count = 0, 0, 8
+    for _ in range(step_count):
+        group.change_tables()
+    change_count = step_count * CHANGE_COUNT
+    print(
+        f"a change: {group.cpu_seconds / change_count * 1e6:.2f} us, {group.layer_size / change_count:.0f} B"
+    )
+
+
+def time_fan_outs(group):
+    for name, keys in (("tiers", np.array([LARGE_CUSTOMER_ID])), ("rates", np.arange(SIZE.rates))) * 2:
+        table, group.cpu_seconds = group.tables[name], 0
+        table.codes[keys, 0] = (table.codes[keys, 0] + 1) % (2 if name == "tiers" else 10_000)
+        group.run_step({name: Changes.from_rows(table.render_rows(keys))})
+        print(f"{name}: {group.cpu_seconds:.2f} s")
+
+
+def time_addition(group, plan):
+    old_names, group.cpu_seconds, step_count = set(group.dataflow.relations), 0, 0
+    group.plans.append(add_to_group(plan, group.plans))
+    group.dataflow.set_plans(group.plans)
+    stages = [s for s in group.plans[-1].join_stages if s.name not in old_names and s.inputs[0] in old_names]
+    fills = {stage.name: Fill(NO_ROWS, NO_ROWS, SLICE_ROW_COUNT) for stage in stages}
+    while fills:
+        proposals, step_count = group.run_step({}, fills).watermarks, step_count + 1
+        fills = {
+            n: f._replace(before=f.after, after=proposals[n]) for n, f in fills.items() if f.after != ALL_ROWS
+        }
+    print(f"the fill: {group.cpu_seconds:.1f} s in {step_count} steps, {group.describe_state()}")
+
+
+def run_benchmark():
+    tables = {name: Table(name) for name in TABLES}
+    plans = [plan_view(name, VIEWS, lambda _, parts: tables[parts[0]].description) for name in VIEWS]
+    group = Group(plans[:-1] if COMMAND == "add" else plans, tables)
+    print(f"the backfill: {group.cpu_seconds:.1f} s, {group.describe_state()}")
+    if COMMAND == "add":
+        time_addition(group, plans[-1])
+    else:
+        {"changes": time_changes, "fan-outs": time_fan_outs}[COMMAND](group)
 
 
 if __name__ == "__main__":
-    {"changes": compare_changes, "add": compare_additions}[sys.argv[2]]()
+    with tempfile.TemporaryDirectory() as directory:
+        set_arena_directory(Path(directory))
+        run_benchmark()

@@ -8,6 +8,7 @@ import pytest
 from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.model.changes import Changes
 from crossfeed.model.plan import Expression
+from crossfeed.planner.stability import ExpressionAnalyzer
 from tests.engine.random_view import RandomView
 from tests.engine.restartable_cluster import RestartableCluster
 from tests.engine.test_hazards import View, delete, upsert
@@ -61,6 +62,7 @@ def test_no_row_outlives_its_inputs_when_expressions_give_random_results(seed, m
 
     random, generator, run_query = Random(seed), np.random.default_rng(seed), ExpressionEvaluator._run_query
     monkeypatch.setattr(ExpressionEvaluator, "_run_query", run_shuffled_query)
+    monkeypatch.setattr(ExpressionAnalyzer, "is_stable", lambda _, expression: expression.is_column)
     view = RandomView(random, condition_probability=0.45)
     cluster = RestartableCluster(view.plan, 3, random)  # It asserts that each deleted key is stored once.
     for step in range(5):

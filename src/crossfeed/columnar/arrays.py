@@ -1,6 +1,6 @@
 """Zero-copy access to the buffers of flat Arrow arrays, and comparisons of their bytes."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numba
 import numpy as np
@@ -161,6 +161,21 @@ def expand_ranges(starts: Indexes, lengths: Indexes) -> Indexes:
     return np.repeat(starts - (np.cumsum(lengths) - lengths), lengths) + np.arange(lengths.sum())
 
 
+def iterate_equal_pairs(
+    left: Indexes, right: Indexes, max_pair_count: int
+) -> Iterator[tuple[Indexes, Indexes]]:
+    """Yield one or more batches of all pairs of indexes at which `left` and `right` have the same value.
+
+    The pairs of one index of `left` are in one batch, which may exceed `max_pair_count` by as many.
+    """
+    order = np.argsort(right, kind="stable")
+    starts, ends = (np.searchsorted(right[order], left, side) for side in ("left", "right"))
+    batch_numbers = np.cumsum(ends - starts) // max_pair_count
+    for batch in np.split(np.arange(len(left)), np.flatnonzero(np.diff(batch_numbers)) + 1):
+        counts = ends[batch] - starts[batch]
+        yield np.repeat(batch, counts), order[expand_ranges(starts[batch], counts)]
+
+
 def find_members(values: np.ndarray, members: np.ndarray) -> Mask:
     """Like `np.isin`, but by hashing, which is several times faster."""
     return pc.is_in(pa.array(values), pa.array(members)).to_numpy(zero_copy_only=False)
@@ -171,7 +186,11 @@ def find_distinct_rows(columns: Sequence[pa.Array]) -> Indexes:
     if len(columns) == 1 and columns[0].type == pa.int64() and columns[0].null_count == 0:
         order = (values := columns[0].to_numpy()).argsort()  # Ten times faster than Arrow for millions.
         return np.delete(order, np.flatnonzero(np.diff(values.take(order)) == 0))
-    group_ids, group_count = assign_group_ids(columns)
+    return find_representatives(*assign_group_ids(columns))
+
+
+def find_representatives(group_ids: Indexes, group_count: int) -> Indexes:
+    """Return one row of each group."""
     representatives = np.empty(group_count, np.int64)
     representatives[group_ids] = np.arange(len(group_ids))
     return representatives

@@ -55,11 +55,13 @@ class ColumnStore(ABC):
 
     Attributes:
         fields: Those of the value, then a NULL flag once the column has had a NULL.
+        heap_size: The bytes of the live values that are stored outside their records.
     """
 
     def __init__(self, arrow_type: pa.DataType, records: RecordStore) -> None:
         self.type = arrow_type
         self.fields = np.empty(0, np.int64)
+        self.heap_size = 0
         self._records = records
         self._value_field_count = 0
 
@@ -215,21 +217,20 @@ class _VariableWidthStore(ColumnStore):
         super().__init__(arrow_type, records)
         self._heaps = [Arena(), Arena()]
         self._heap_index = 0
-        self._live_size = 0
         self._recently_added_size = 0
         self._next_moved_slot = 0
 
     def release(self, slots: Indexes) -> None:
-        if self._live_size:
+        if self.heap_size:
             sizes = self._records.read(self.fields[:1], slots)
-            self._live_size -= int((sizes[sizes > _MAX_INLINE_SIZE] + _CHECKSUM_SIZE).sum())
+            self.heap_size -= int((sizes[sizes > _MAX_INLINE_SIZE] + _CHECKSUM_SIZE).sum())
 
     def cancel_insert(self) -> None:
+        self.heap_size -= self._recently_added_size
         self._recently_added_size = 0
 
     def collect_garbage(self, states: NDArray[np.uint8]) -> None:
         added_size, self._recently_added_size = self._recently_added_size, 0
-        self._live_size += added_size
         old_index = 1 - self._heap_index
         if old_size := self._heaps[old_index].size:
             start = self._next_moved_slot
@@ -240,8 +241,8 @@ class _VariableWidthStore(ColumnStore):
                 self._heaps[old_index] = Arena()
             return
         # Compaction visits every slot, so a small heap must have garbage in proportion to them too.
-        garbage_size = self._heaps[self._heap_index].size - self._live_size
-        if garbage_size > max(self._live_size, len(states), _MIN_GARBAGE_SIZE):
+        garbage_size = self._heaps[self._heap_index].size - self.heap_size
+        if garbage_size > max(self.heap_size, len(states), _MIN_GARBAGE_SIZE):
             self._heap_index, self._next_moved_slot = old_index, 0
 
     def _move_values(self, slots: Indexes) -> None:
@@ -258,6 +259,7 @@ class _VariableWidthStore(ColumnStore):
         field_count = max(2, 1 + (inline_size + 7) // 8, self._value_field_count)
         words = self._store_values(offsets, data, field_count, heap_size)
         self._recently_added_size += heap_size
+        self.heap_size += heap_size
         return words
 
     def _store_values(self, offsets: np.ndarray, data: np.ndarray, field_count: int, heap_size: int) -> Words:

@@ -13,7 +13,7 @@ stays within the bounds from the directory, which is in memory. Its result count
 on both sides of it confirm it. All other reads use verified copies, so no row is hidden and no slot invented.
 """
 
-from collections.abc import Sequence
+from collections.abc import Generator, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -22,7 +22,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from crossfeed.columnar.arena import Arena, build_corruption_error, read_ahead
-from crossfeed.columnar.arrays import Indexes, Mask
+from crossfeed.columnar.arrays import Indexes, Mask, iterate_equal_pairs
 from crossfeed.columnar.checksum import LINE_SIZE, allocate_lines, copy_line
 from crossfeed.columnar.hashing import Hashes
 from crossfeed.columnar.intrinsics import get_address, load_word, prefetch_line, store_word
@@ -41,7 +41,7 @@ _MERGE_BATCH_SIZE = 256
 _MERGE_BUFFER_LENGTH = 1536
 _CORRUPT, _TOO_MANY_SKIPPED = -1, -2
 _MAX_SKIPPED_PER_HASH = 32  # Skipping this many entries costs about as much as deduplicating one hash.
-_NO_SKIP_LIMIT = 1 << 62
+_UNLIMITED = 1 << 62
 _SIZE_RATIO = 8
 _MIN_RUN_LENGTH = 1024
 _MIN_ARENA_LENGTH = 1 << 16
@@ -155,8 +155,13 @@ def _load_entry(address: int, entries: int, checksums: int, line: int) -> int:
 
 
 @numba.njit(cache=True, nogil=True)
-def _find_first_entries(run: np.ndarray, hashes: np.ndarray, states: np.ndarray, found: np.ndarray) -> None:
-    """Set `found` to the address of the first entry at or above each hash. Each pass prefetches the next."""
+def _find_first_entries(
+    run: np.ndarray, hashes: np.ndarray, first_slot: int, states: np.ndarray, found: np.ndarray
+) -> None:
+    """Set `found` to the address of the first entry from each hash and `first_slot` on.
+
+    Each pass prefetches for the next.
+    """
     entries, bucket_starts, bucket_count, checksums = run[0], run[1], run[2], run[3]
     for row in range(len(hashes)):
         found[row] = bucket_starts + 4 * (hashes[row] * bucket_count >> _HASH_BITS)
@@ -169,7 +174,7 @@ def _find_first_entries(run: np.ndarray, hashes: np.ndarray, states: np.ndarray,
         if checksums:
             prefetch_line(checksums + (start >> 1))
     for row in range(len(hashes)):
-        start, end, target = found[row] & _LOW_HALF, found[row] >> 32, hashes[row] << 32
+        start, end, target = found[row] & _LOW_HALF, found[row] >> 32, hashes[row] << 32 | first_slot
         while end - start > _SCAN_LENGTH:
             middle = (start + end) >> 1
             start, end = (middle, end) if load_word(entries + 8 * middle) < target else (start, middle)
@@ -189,11 +194,15 @@ def _collect_slots(
     accepted_states: np.ndarray,
     limit: int,
     max_skipped_count: int,
+    max_total: int,
+    first_slot: int,
+    end_slot: int,
     found: np.ndarray,
     matches: np.ndarray,
 ) -> int:
     """Fill `matches` with rows and slots as far as it reaches, and return the total number of matches.
 
+    It reads the slots from `first_slot` up to `end_slot`, and stops at the first match beyond `max_total`.
     `found` is scratch space, with a row for each run and two more.
     Returns `_CORRUPT`, or `_TOO_MANY_SKIPPED` after over `max_skipped_count` slots in other states.
     """
@@ -205,20 +214,20 @@ def _collect_slots(
         for row in range(len(batch)):
             batch[row] = np.int64(hashes[start + row]) & _HASH_MASK
         for run in range(len(runs)):
-            _find_first_entries(runs[run], batch, states, found[run])
+            _find_first_entries(runs[run], batch, first_slot, states, found[run])
         for row in range(len(batch)):
-            end, target = total + limit, batch[row] << 32
+            end, target = min(total + limit, max_total + 1), batch[row] << 32
             for run in range(len(runs)):
                 address, entries, checksums = found[run, row], runs[run, 0], runs[run, 3]
                 if checksums and address > entries:
                     previous_entry = _load_entry(address - 8, entries, checksums, line)
-                    if previous_entry == _CORRUPT or previous_entry >= target:
+                    if previous_entry == _CORRUPT or previous_entry >= target + first_slot:
                         return _CORRUPT
                 while total < end:
                     slot = _load_entry(address, entries, checksums, line) - target
-                    if slot >= _LOW_HALF:
+                    if slot >= end_slot:
                         break
-                    if slot < 0:
+                    if slot < first_slot:
                         return _CORRUPT
                     if accepted_states[states[slot]]:
                         if total < matches.shape[1]:
@@ -229,6 +238,8 @@ def _collect_slots(
                     address += 8
             if skipped_count > max_skipped_count:
                 return _TOO_MANY_SKIPPED
+            if total > max_total:
+                return total
     return total
 
 
@@ -245,6 +256,16 @@ class _Entries(NamedTuple):
 
     values: np.ndarray
     checksums: np.ndarray = np.empty(0, np.uint32)
+
+
+class _Search(NamedTuple):
+    """Arguments of `_collect_slots`."""
+
+    states: States
+    accepted_states: Mask
+    limit: int
+    max_skipped_count: int
+    max_pair_count: int
 
 
 class _Run:
@@ -344,7 +365,14 @@ class HashIndex:
     def probe(
         self, hashes: Hashes, states: States, accepted_states: Mask, limit: int
     ) -> tuple[Indexes, Indexes]:
-        """Return `(rows, slots)`: for each of `hashes` in order, up to `limit` slots in an accepted state.
+        """Return `(rows, slots)`: for each of `hashes` in order, up to `limit` slots in an accepted state."""
+        [matches] = self.iterate_matches(hashes, states, accepted_states, limit, _UNLIMITED)
+        return matches
+
+    def iterate_matches(
+        self, hashes: Hashes, states: States, accepted_states: Mask, limit: int, max_pair_count: int
+    ) -> Iterator[tuple[Indexes, Indexes]]:
+        """Yield the result of `probe` in one or more batches of about `max_pair_count` pairs at most.
 
         Each repetition of a hash would skip all of that hash's other slots again, which is quadratic. So a
         probe that skips many starts again with distinct hashes, and then skips each entry at most once.
@@ -353,32 +381,56 @@ class HashIndex:
             if run.arena:
                 run.arena.prefetch(hashes, run.find_ranges)
         max_skipped_count = _MAX_SKIPPED_PER_HASH * len(hashes) + _MIN_RUN_LENGTH
-        if matches := self._collect_matches(hashes, states, accepted_states, limit, max_skipped_count):
-            return matches
-        distinct, hash_ids = np.unique(hashes & np.uint64(_HASH_MASK), return_inverse=True)
-        matches = self._collect_matches(distinct, states, accepted_states, limit, _NO_SKIP_LIMIT)
-        assert matches is not None
-        counts = np.bincount(matches[0], minlength=len(distinct))
-        rows = np.repeat(np.arange(len(hashes)), counts[hash_ids])
-        offsets = np.cumsum(counts)[hash_ids] - np.cumsum(counts[hash_ids])
-        return rows, matches[1][np.arange(len(rows)) + offsets[rows]]
+        search = _Search(states, accepted_states, limit, max_skipped_count, max_pair_count)
+        if (start := (yield from self._iterate_batches(hashes, search))) == len(hashes):
+            return
+        distinct, hash_ids = np.unique(hashes[start:] & np.uint64(_HASH_MASK), return_inverse=True)
+        for ids, slots in self._iterate_batches(distinct, search._replace(max_skipped_count=_UNLIMITED)):
+            for rows, indexes in iterate_equal_pairs(hash_ids, ids, max_pair_count):
+                yield rows + start, slots[indexes]
+
+    def _iterate_batches(
+        self, hashes: Hashes, search: _Search
+    ) -> Generator[tuple[Indexes, Indexes], None, int]:
+        """Return the number of hashes that were probed before too many slots were skipped."""
+        start = 0
+        while (matches := self._collect_matches(hashes[start:], search)) is not None:
+            rows, slots = matches
+            rows += start
+            if len(rows) <= search.max_pair_count:
+                yield rows, slots
+                return len(hashes)
+            if count := int(np.searchsorted(rows, rows[-1])):
+                start = int(rows[-1])
+                yield rows[:count], slots[:count]
+            else:
+                start = int(rows[-1]) + 1
+                for slots in self._iterate_slot_ranges(hashes[start - 1 : start], search):
+                    yield np.full(len(slots), start - 1), slots
+        return start
+
+    def _iterate_slot_ranges(self, hashes: Hashes, search: _Search) -> Iterator[Indexes]:
+        """Yield all slots of one hash, by bisecting the range of slots until each part fits in a batch."""
+        search, ranges = search._replace(max_skipped_count=_UNLIMITED), [(0, len(search.states))]
+        while ranges:
+            first_slot, end_slot = ranges.pop()
+            matches = self._collect_matches(hashes, search, first_slot, end_slot)
+            assert matches is not None
+            if len(matches[1]) <= search.max_pair_count:
+                yield matches[1]
+            else:
+                middle = (first_slot + end_slot) // 2
+                ranges += [(middle, end_slot), (first_slot, middle)]
 
     def _collect_matches(
-        self, hashes: Hashes, states: States, accepted_states: Mask, limit: int, max_skipped_count: int
+        self, hashes: Hashes, search: _Search, first_slot: int = 0, end_slot: int = _LOW_HALF
     ) -> tuple[Indexes, Indexes] | None:
-        """Return the result of `probe`, or None after skipping more than `max_skipped_count` slots."""
+        """Return up to `search.max_pair_count + 1` matches, or None after skipping too many slots."""
         capacity = 2 * len(hashes)
         while True:
             matches = np.empty((2, capacity), np.int64)
             total = _collect_slots(
-                self._descriptors,
-                hashes,
-                states,
-                accepted_states,
-                limit,
-                max_skipped_count,
-                self._found,
-                matches,
+                self._descriptors, hashes, *search, first_slot, end_slot, self._found, matches
             )
             if total == _CORRUPT:
                 raise build_corruption_error()

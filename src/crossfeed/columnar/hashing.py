@@ -102,9 +102,15 @@ def _group_hashes(
     return group_count
 
 
+def _hash_nullable_columns(columns: Sequence[pa.Array]) -> Hashes:
+    """In `hash_columns`, a NULL discards the earlier columns, so that such rows would collide."""
+    nullable = [pa.array(hash_columns([column])) for column in columns if column.null_count]
+    return hash_columns([*(column for column in columns if not column.null_count), *nullable])
+
+
 def assign_group_ids_by_hash(columns: Sequence[pa.Array]) -> tuple[Indexes, int]:
     """Like `assign_group_ids`, and several times faster unless the hashes of two distinct rows collide."""
-    hashes = hash_columns(columns)
+    hashes = _hash_nullable_columns(columns)
     group_ids, first_rows = np.empty((2, len(hashes)), np.int64)
     buckets = np.zeros(4 << len(hashes).bit_length(), np.int32)
     group_count = _group_hashes(hashes, buckets, group_ids, first_rows)

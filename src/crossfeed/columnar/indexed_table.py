@@ -1,6 +1,6 @@
 """A table with hash indexes, whose operations cost what they touch."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import reduce
 from itertools import accumulate
 
@@ -141,15 +141,23 @@ class IndexedTable:
             freed = np.empty(len(slots), np.int64)
             self.remove(freed[: _map_states(self.states, slots, new_states, freed)])
 
+    def estimate_row_size(self, names: Iterable[str] | None = None) -> int:
+        """Return the mean decoded bytes of the columns `names` of a row, or of all columns."""
+        columns = [self._columns[name] for name in (self._columns if names is None else names)]
+        heap_size, row_count = (
+            sum(column.heap_size for column in columns),
+            self._slot_count - len(self._free_slots),
+        )
+        return 8 * sum(len(column.fields) for column in columns) + heap_size // max(row_count, 1)
+
     def read_column(self, name: str, slots: Indexes) -> pa.Array:
         """Return the values in `slots`, with NULL for slot -1."""
-        column = self._columns[name]
-        return column.decode(self._records.read(column.fields, slots), slots)
+        return self._decode_column(name, slots)
 
     def read_columns(self, names: Sequence[str], slots: Indexes) -> list[pa.Array]:
         """Like `read_column` for each of `names`, but visits each record once."""
         if len(names) <= 1:
-            return [self.read_column(name, slots) for name in names]
+            return [self._decode_column(name, slots) for name in names]
         columns = [self._columns[name] for name in names]
         words = self._records.read(np.concatenate([column.fields for column in columns]), slots)
         ends = accumulate(len(column.fields) for column in columns)
@@ -168,6 +176,23 @@ class IndexedTable:
         rows, slots = self.find_candidates(key_names, keys, accepted_states, NO_LIMIT)
         count = _keep_matches(rows, slots, self.verify_candidates(key_names, keys, rows, slots))
         return rows[:count], slots[:count]
+
+    def iterate_matches(
+        self,
+        key_names: tuple[str, ...],
+        keys: Sequence[pa.Array],
+        accepted_states: NDArray[np.bool_],
+        max_pair_count: int,
+    ) -> Iterator[tuple[Indexes, Indexes]]:
+        """Yield the result of `probe` in one or more batches. One key's rows may be in several."""
+        hashes, hashed_rows = _hash_complete_keys(keys)
+        index = self.create_index(key_names)
+        for rows, slots in index.iterate_matches(
+            hashes, self.states, accepted_states, NO_LIMIT, max_pair_count
+        ):
+            rows = rows if hashed_rows is None else hashed_rows[rows]
+            count = _keep_matches(rows, slots, self.verify_candidates(key_names, keys, rows, slots))
+            yield rows[:count], slots[:count]
 
     def find_candidates(
         self,
@@ -191,6 +216,10 @@ class IndexedTable:
         for index in range(1, len(keys)):
             is_match &= self._columns[key_names[index]].match_keys(keys[index], rows, slots)
         return is_match
+
+    def _decode_column(self, name: str, slots: Indexes) -> pa.Array:
+        column = self._columns[name]
+        return column.decode(self._records.read(column.fields, slots), slots)
 
     def _write_records(self, arrays: Sequence[pa.Array], slots: Indexes) -> None:
         columns = self._columns.values()

@@ -15,10 +15,10 @@ from crossfeed.engine.distribution.shared_hot_keys import HotKeyRules
 from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.graph import list_operators
 from crossfeed.engine.mirrors.partial_mirror import Lookups
-from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
+from crossfeed.engine.operators.base import ExclusiveRound, Operator, OperatorResult, OperatorRun, RangeState
 from crossfeed.engine.relations.layout import RelationLayout, build_layouts
 from crossfeed.engine.relations.relation import Relation
-from crossfeed.engine.step import Step, StepContext, StepResult
+from crossfeed.engine.step import Step, StepContext, StepResult, WriteDelta
 from crossfeed.model.changes import Changes
 from crossfeed.model.deltas import Delta
 from crossfeed.model.partitions import PartitionRange
@@ -42,6 +42,7 @@ class Dataflow:
         self._router = Router(ranges, range_index)
         self._evaluator = ExpressionEvaluator()
         self._hot_key_rules = HotKeyRules(())
+        self._runs: dict[str, OperatorRun] = {}
         self._last_version: int | None = 0  # None while a version is open.
         self.set_plans(plans)
 
@@ -78,17 +79,26 @@ class Dataflow:
         return PartitionRange() if self.layouts[relation_name].is_replicated else self._range
 
     def run_step(
-        self, step: Step, inputs: dict[Channel, Changes]
+        self, step: Step, inputs: dict[Channel, Changes], write_delta: WriteDelta | None = None
     ) -> Generator[Round | Lookups, Any, StepResult]:
         """Run one step. A `yield` gives a request and takes its reply.
 
         `inputs` are the changes that this range has read, by mirror name and shard, and are consumed. Within
-        one step, all changes to one key of a shard must be in the inputs of one range.
+        one step, all changes to one key of a shard must be in the inputs of one range. The deltas that this
+        range stores go to `write_delta` in parts of bounded size, or else are all in the result.
         """
         self._last_version = None
-        context = StepContext(step, inputs, self._router)
+        parts: dict[str, list[Delta]] = defaultdict(list)
+        write_delta = write_delta or (
+            lambda name, delta: parts[name].append(Delta(delta.deleted, delta.inserted))
+        )
+        context = StepContext(step, inputs, self._router, write_delta)
         results = yield from self._run_operators(context)
-        deltas = self._read_owned_deltas(step, results)
+        self._write_owned_deltas(context)
+        deltas = {
+            name: Delta.from_tables([item.deleted for item in items], [item.inserted for item in items])
+            for name, items in parts.items()
+        }
         for relation in self.relations.values():
             relation.end_step()
         errors = {
@@ -120,6 +130,8 @@ class Dataflow:
 
     def roll_back(self, version: int) -> None:
         """Return to `version`, also from the middle of a step."""
+        for run in self._runs.values():  # An interrupted operator removes its copies of hot keys' rows.
+            run.close()
         if self._last_version is None or self._last_version > version:
             for relation in self.relations.values():
                 relation.roll_back(version)
@@ -137,7 +149,7 @@ class Dataflow:
         sorter = TopologicalSorter(inputs)
         sorter.prepare()
         results: dict[str, OperatorResult] = {}
-        runs: dict[str, OperatorRun] = {}
+        runs = self._runs = {}
         replies: dict[str, Any] = {}
         waiting: dict[str, list[Delivery]] = {}
         while sorter.is_active():
@@ -147,9 +159,13 @@ class Dataflow:
             if not replies:
                 replies = yield from self._exchange_rows(waiting, context.step.is_relayed)
                 waiting.clear()
+                context.release_memory()
             name = min(replies)
             try:
                 request = runs[name].send(replies.pop(name))
+                while isinstance(request, ExclusiveRound):
+                    received = yield from self._exchange_rows({name: request}, context.step.is_relayed)
+                    request = runs[name].send(received[name])
             except StopIteration as stop:
                 results[name] = stop.value
                 sorter.done(name)
@@ -176,12 +192,10 @@ class Dataflow:
             replies[operator_name][name, number] = tables
         return replies
 
-    def _read_owned_deltas(self, step: Step, results: Mapping[str, OperatorResult]) -> dict[str, Delta]:
+    def _write_owned_deltas(self, context: StepContext) -> None:
         """One range stores all of a replicated relation's delta, so that its readers need one request."""
-        is_chosen = step.first_row_id % self._router.range_count == self._router.range_index
-        return {
-            name: delta
-            for name, layout in self.layouts.items()
-            if is_chosen or not layout.is_replicated
-            if (delta := results[name].delta if name in results else self.relations[name].read_delta())
-        }
+        is_chosen = context.step.first_row_id % self._router.range_count == self._router.range_index
+        for name, relation in self.relations.items():
+            if (is_chosen or not self.layouts[name].is_replicated) and (delta := relation.read_delta()):
+                for part in delta.split(context.get_batch_row_count([relation])):
+                    context.write_delta(name, part)

@@ -4,9 +4,10 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import pyarrow as pa
 
+from crossfeed.columnar.indexed_table import NO_SLOTS
 from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.joins.delta_join import DeltaJoin
-from crossfeed.engine.joins.tuples import TupleReader, split_tuples
+from crossfeed.engine.joins.tuples import TupleReader, concatenate_tuples
 from crossfeed.engine.relations.layout import build_layout
 from crossfeed.engine.relations.relation import Relation
 from crossfeed.model.deltas import Delta
@@ -44,7 +45,8 @@ class FlatView:
             if name in deltas:
                 relation.apply_delta(deltas[name])
         join = DeltaJoin(self._reader, self._evaluator)
-        keys = self._reader.read_keys(join.find_deleted_candidates())
+        no_tuples = [NO_SLOTS] * len(self._reader.relations)
+        keys = self._reader.read_keys(concatenate_tuples([*join.iterate_deleted()] or [no_tuples]))
         return pa.table(keys, self._names[: len(keys)]), self._read_added_rows(join)
 
     def bind_facts(self, tables: Iterable[pa.Table], keeps_rows: bool) -> Iterator[pa.Table]:
@@ -55,6 +57,6 @@ class FlatView:
             previous = [] if keeps_rows else [rows]
 
     def _read_added_rows(self, join: DeltaJoin) -> Iterator[pa.Table]:
-        for batch in split_tuples(join.find_added()):
+        for batch in join.iterate_added():
             tuples, values, *_ = join.evaluator.evaluate_without_errors(batch, self._reader.stage.outputs)
             yield pa.table([*self._reader.read_keys(tuples), *values], self._names)

@@ -10,13 +10,14 @@ from crossfeed.engine.operators.binding_check import BindingCheckOperator
 from crossfeed.engine.operators.constant_rows import ConstantRowsOperator
 from crossfeed.engine.operators.exchange import ExchangeOperator
 from crossfeed.engine.operators.group_summary import GroupSummaryOperator
-from crossfeed.engine.operators.join import JoinOperator
 from crossfeed.engine.operators.keyless_mirror import KeylessMirrorOperator
 from crossfeed.engine.operators.mirror import MirrorOperator
+from crossfeed.engine.operators.stream import StreamOperator
 from crossfeed.engine.operators.top_rows import TopRowsOperator
 from crossfeed.engine.operators.union_all import UnionAllOperator
 from crossfeed.engine.operators.unnest import UnnestOperator
 from crossfeed.engine.operators.window import WindowOperator
+from crossfeed.engine.operators.view import ViewOperator
 from crossfeed.engine.relations.binding import split_view
 from crossfeed.engine.relations.layout import get_flat_errors_name
 from crossfeed.model.operations import (
@@ -44,9 +45,8 @@ def list_operators(state: RangeState) -> dict[str, Callable[[], Operator]]:
     for stage in plan.stages[:-1]:
         match stage:
             case Stage():
-                local_name = f"{stage.name}.local"
-                operators[local_name] = partial(JoinOperator, stage, state)
-                operators[stage.name] = partial(ExchangeOperator, stage.name, local_name, state)
+                operator = StreamOperator if stage.is_streamed else ExchangeOperator
+                operators[stage.name] = partial(operator, stage, state)
             case Aggregate():
                 operators[stage.name] = partial(AggregateOperator, stage, state)
             case TopRows():
@@ -64,7 +64,7 @@ def list_operators(state: RangeState) -> dict[str, Callable[[], Operator]]:
             case ConstantRows():
                 operators[stage.name] = partial(ConstantRowsOperator, stage, state)
     fact_stage = split_view(plan).fact_stage
-    operators[fact_stage.name] = partial(JoinOperator, fact_stage, state)
+    operators[fact_stage.name] = partial(ViewOperator, fact_stage, state)
     if plan.binding and get_flat_errors_name(plan) in state.relations:
         operators[f"{fact_stage.name}.check"] = partial(
             BindingCheckOperator, plan.binding, fact_stage.name, state

@@ -7,7 +7,7 @@ import pyarrow as pa
 from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.distribution.routing import Channel, Message, Round
 from crossfeed.engine.mirrors.partial_mirror import Lookups
-from crossfeed.engine.step import Step, StepResult
+from crossfeed.engine.step import Step, StepResult, WriteDelta
 from crossfeed.model.changes import Changes
 
 
@@ -16,10 +16,14 @@ def run_local_step(
     step: Step,
     inputs: Mapping[Channel, Changes],
     look_up_rows: Callable[[Lookups], list[tuple[int, pa.Table]]] | None = None,
+    write_delta: WriteDelta | None = None,
 ) -> list[StepResult]:
     """Return the result of each range. `look_up_rows` is needed if `step` has partial mirrors."""
     items, range_count = list(inputs.items()), len(dataflows)
-    runs = [item.run_step(step, dict(items[index::range_count])) for index, item in enumerate(dataflows)]
+    runs = [
+        item.run_step(step, dict(items[index::range_count]), write_delta)
+        for index, item in enumerate(dataflows)
+    ]
     inboxes: Sequence[list[Message] | None] = [None] * range_count
     results: list[StepResult] = []
     while not results:

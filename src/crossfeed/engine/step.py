@@ -1,20 +1,32 @@
 """One step of a version: what all ranges agree on, what their operators share, and its result."""
 
 from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from crossfeed.columnar.arrays import Indexes
-from crossfeed.columnar.indexed_table import NO_LIMIT
+from crossfeed.columnar.indexed_table import NO_LIMIT, IndexedTable
 from crossfeed.engine.distribution.routing import Channel, Router
 from crossfeed.engine.joins.fill import Fill
+from crossfeed.engine.joins.tuples import Tuples
 from crossfeed.engine.mirrors.partial_mirror import PartialAccess
 from crossfeed.model.access import LookupTotals
 from crossfeed.model.changes import Changes
 from crossfeed.model.deltas import Delta
 from crossfeed.model.hot_keys import HotKeyReport, HotKeys
 from crossfeed.model.row_errors import ViewErrors
+
+DEFAULT_MEMORY_LIMIT = 256 << 20
+# A row of a batch has slots, hashes and group ids. Its columns are read, evaluated and sent.
+_FIXED_SIZE_PER_ROW, _COPIES_PER_ROW = 160, 3
+# Cached columns take several times the memory of the shared slots that they belong to.
+_SHARED_SLOT_SIZE = 64
+_ROUNDS_PER_MEMORY_LIMIT = 4
+
+WriteDelta = Callable[[str, Delta], None]
+"""Stores a part of the delta of the named relation. The deletes of all parts precede all inserts."""
 
 
 @dataclass(frozen=True)
@@ -29,7 +41,7 @@ class Step:
         hot_keys: By the name of each relation that has any.
         hot_key_row_count: The rows from which a key is reported as hot.
         is_relayed: Whether rows travel through one range of each group (see `routing`).
-        max_join_growth: By how many tuples a join may multiply its added left side, if that is limited.
+        memory_limit: The bytes for the intermediate rows of one range. More rows are processed in batches.
         fills: By the name of each new stage whose input 0 had rows before it.
         inexact_mirrors: The names of the mirrors for which `is_exact` does not hold, although it is true.
     """
@@ -43,6 +55,7 @@ class Step:
     is_relayed: bool = False
     max_join_growth: int | None = None
     fills: dict[str, Fill] = field(default_factory=dict)
+    memory_limit: int = DEFAULT_MEMORY_LIMIT
     inexact_mirrors: frozenset[str] = frozenset()
 
     def is_mirror_exact(self, name: str) -> bool:
@@ -70,7 +83,10 @@ class StepResult:
 class StepContext:
     """Operators remove their `inputs`, and add to `lookups`, `hot_key_reports` and `watermarks`."""
 
-    def __init__(self, step: Step, inputs: dict[Channel, Changes], router: Router) -> None:
+    def __init__(
+        self, step: Step, inputs: dict[Channel, Changes], router: Router, write_delta: WriteDelta
+    ) -> None:
+        self.write_delta = write_delta
         self.step = step
         self.inputs = inputs
         self.next_row_id = step.first_row_id
@@ -78,6 +94,34 @@ class StepContext:
         self.hot_key_reports: dict[str, list[HotKeyReport]] = defaultdict(list)
         self.watermarks: dict[str, int] = {}
         self._router = router
+        self._shared_searches: dict[Hashable, Tuples] = {}
+        self._reserved_size = 0
+
+    def get_batch_row_count(self, relations: Iterable[IndexedTable] = (), row_size: int = 0) -> int:
+        """Return how many rows to process at once, if each has a row of `relations` and `row_size` bytes."""
+        row_size += sum(relation.estimate_row_size() for relation in relations)
+        return max(1, self.step.memory_limit // (_FIXED_SIZE_PER_ROW + _COPIES_PER_ROW * row_size))
+
+    def get_shared_searches(self) -> dict[Hashable, Tuples]:
+        """Return the results that stages share, without the oldest if they exceed the memory limit."""
+        searches = self._shared_searches
+        while (
+            _SHARED_SLOT_SIZE * sum({id(a): len(a) for item in searches.values() for a in item}.values())
+            > 2 * self.step.memory_limit
+        ):
+            del searches[next(iter(searches))]
+        return searches
+
+    @property
+    def has_free_memory(self) -> bool:
+        """Whether an operator may hold one more batch until the next round that all operators share."""
+        return self._reserved_size * _ROUNDS_PER_MEMORY_LIMIT < self.step.memory_limit
+
+    def reserve_memory(self, size: int) -> None:
+        self._reserved_size += size
+
+    def release_memory(self) -> None:
+        self._reserved_size = 0
 
     def allocate_row_ids(self, count: int) -> Indexes:
         """Ranges interleave their ids, so they need no coordination within a step."""

@@ -7,6 +7,7 @@ from crossfeed.columnar.arena import compile_paging_kernels
 from crossfeed.columnar.arrays import get_arrays
 from crossfeed.columnar.cancellation import DeletedKeys
 from crossfeed.columnar.collapse import collapse_changes
+from crossfeed.columnar.group_sums import add_by_group, count_by_group
 from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
 from crossfeed.columnar.record_store import RecordStore
 from crossfeed.engine.ordering.ordered_index import OrderedIndex
@@ -25,6 +26,8 @@ def compile_kernels() -> None:
     collapse_changes(Changes(rows, np.zeros(32, np.uint8), old_keys=rows), ["text"])
     decompress_table(compress_table(rows))
     compile_paging_kernels()
+    count_by_group(None, 0, slots, 32)
+    add_by_group(np.zeros((32, 1), np.int64), pa.array(slots), 0, slots)
     RecordStore().find_ranges(slots)
     index, entries = OrderedIndex(2), np.arange(4, dtype=np.uint64).reshape(2, 2)
     index.toggle_entries(entries)

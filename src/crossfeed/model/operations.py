@@ -30,7 +30,7 @@ class Accumulator(msgspec.Struct, frozen=True):
     | `function` | Result |
     |---|---|
     | `count` | The rows whose argument, if there is one, is not NULL |
-    | `sum` | The sum of integers or decimals, as a DECIMAL with 38 digits |
+    | `sum` | The sum of integers or decimals, with 38 digits, or of counts, as a BIGINT |
     | `exact_sum` | The sum of finite doubles or of numbers in text form, as text with all of its digits |
     | `value` | The argument of the input's only row in the group, or NULL |
     """
@@ -43,16 +43,20 @@ class Accumulator(msgspec.Struct, frozen=True):
 class Aggregate(BaseOperation, frozen=True):
     """A row for each value of the columns `partition_by`, which all inputs have, followed by `accumulators`.
 
-    The first accumulator counts the rows of input 0. A group exists while that is positive. If the aggregate
-    `is_global`, its key is one column that is always true, and that group always exists.
+    The first accumulator counts the rows of input 0, or adds up their counts. A group exists while that is
+    positive. If it `is_global`, its key is one column that is always true, and that group always exists.
 
     If it `defers_errors`, an error in a row with a known key does not block the view, but marks all
     accumulators of its group. Those keep their values, so its only reader must be a stage that copies them.
+
+    If it `keeps_errors`, it has one input, and rows are in one group only if they also have the same error. A
+    group has that error in the columns that read it, and its reader decides whether the view is blocked.
     """
 
     accumulators: tuple[Accumulator, ...]
     is_global: bool = False
     defers_errors: bool = False
+    keeps_errors: bool = False
 
 
 class TopRows(BaseOperation, frozen=True):

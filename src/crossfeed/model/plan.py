@@ -187,6 +187,10 @@ class Stage(msgspec.Struct, frozen=True, tag=True):
             together. With `local`, `partition_by` is empty and rows stay in their partitions.
         cancels_updates: Whether to compare each updated row with the stored one, and drop it if they are
             equal.
+        is_stable: Whether the expressions that select and place its rows give the same results in every
+            release. It then needs no lineage, since a delete can evaluate them again.
+        is_streamed: Whether its rows go straight to the aggregates that read it. Its relation then has only
+            the rows with an error. Such a stage is `local`, and all of its expressions are stable.
     """
 
     name: str
@@ -199,6 +203,8 @@ class Stage(msgspec.Struct, frozen=True, tag=True):
     cancels_updates: bool = False
     placement: Placement = "join"
     match_limit: MatchLimit | None = None
+    is_stable: bool = False
+    is_streamed: bool = False
 
     @property
     def columns(self) -> tuple[Column, ...]:

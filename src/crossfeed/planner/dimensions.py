@@ -19,7 +19,7 @@ def is_dimension(plan: Plan, input_index: int, row_counts: Mapping[str, int]) ->
     return (
         plan.is_replicated(name)
         and estimate_row_count(plan, name, row_counts) <= MAX_LATE_BOUND_ROW_COUNT
-        and _is_key(plan, name, view.joins[input_index - 1].right_columns)
+        and is_key(plan, name, view.joins[input_index - 1].right_columns)
     )
 
 
@@ -31,11 +31,11 @@ def find_range_inputs(plan: Plan) -> set[int]:
     """
     view, roots, multiplying = plan.view, [0], []
     for right, join in enumerate(view.joins, start=1):
-        is_unique = _is_key(plan, view.inputs[right], join.right_columns)
+        is_unique = is_key(plan, view.inputs[right], join.right_columns)
         roots.append(roots[join.left_input] if is_unique else right)
         multiplying += [] if is_unique else [join]
     if len(multiplying) <= 1 and all(
-        join.left_input == 0 and _is_key(plan, view.inputs[0], join.left_columns) for join in multiplying
+        join.left_input == 0 and is_key(plan, view.inputs[0], join.left_columns) for join in multiplying
     ):
         return set()
     conditions = [view.filter, *(join.condition for join in view.joins if join.kind == "inner")]
@@ -82,7 +82,7 @@ def rearrange_inputs(stage: Stage, order: Sequence[int], moved: Mapping[InputCol
     )
 
 
-def _is_key(plan: Plan, relation: str, names: Sequence[str]) -> bool:
+def is_key(plan: Plan, relation: str, names: Sequence[str]) -> bool:
     """Return whether the columns `names` would identify a row of `relation` if each table had one shard."""
     for mirror in plan.mirrors:
         if mirror.name == relation:
@@ -93,7 +93,7 @@ def _is_key(plan: Plan, relation: str, names: Sequence[str]) -> bool:
     copied = [
         o.expression.arguments[0] for o in stage.outputs if o.expression.is_column and o.column.name in names
     ]
-    return _is_key(plan, stage.inputs[0], [item.name for item in copied if item.input_index == 0]) and all(
-        _is_key(plan, name, join.right_columns)
+    return is_key(plan, stage.inputs[0], [item.name for item in copied if item.input_index == 0]) and all(
+        is_key(plan, name, join.right_columns)
         for name, join in zip(stage.inputs[1:], stage.joins, strict=True)
     )

@@ -11,18 +11,22 @@ from crossfeed.planner.emit import emit_plan
 from crossfeed.planner.logical import LogicalView
 from crossfeed.planner.pipeline import build_pipeline
 from crossfeed.planner.references import parse_views
+from crossfeed.planner.rules.aggregate_below_dimensions import aggregate_below_dimensions
 from crossfeed.planner.rules.bind_dimensions_late import bind_dimensions_late
 from crossfeed.planner.rules.detach_left_dimensions import detach_left_dimensions
 from crossfeed.planner.rules.limit_row_numbers import limit_row_numbers
 from crossfeed.planner.rules.merge_dimensions import merge_dimensions
 from crossfeed.planner.rules.order_joins import order_joins
 from crossfeed.planner.rules.push_down_conditions import push_down_conditions
+from crossfeed.planner.rules.stream_stable_stages import stream_stable_stages
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, cast_scalar
 from crossfeed.planner.syntax import build_refusal, name_view_in_errors
 
 _TREE_RULES = (push_down_conditions, limit_row_numbers, detach_left_dimensions, order_joins)
 _PLAN_RULES = (merge_dimensions, bind_dimensions_late)
+# These remove stored rows that a semijoin could refer to, so they do not apply to a stored plan.
+_STATE_RULES = (stream_stable_stages, aggregate_below_dimensions)
 
 
 def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: DescribeTable) -> Plan:
@@ -44,7 +48,11 @@ def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: Descr
         if binder.rewriter.has_ties:
             binder = Binder(parse_views(view_name, view_sql, sandbox), record_size, sandbox, plan.mirrors)
             plan = _build_plan(view_name, binder)
-    return rewrite_plan(plan, {mirror.name: sizes[mirror.table.label] for mirror in plan.mirrors})
+    row_counts = {mirror.name: sizes[mirror.table.label] for mirror in plan.mirrors}
+    plan = rewrite_plan(plan, row_counts)
+    for apply_rule in _STATE_RULES:
+        plan = apply_rule(plan, row_counts)
+    return plan
 
 
 def rewrite_plan(plan: Plan, row_counts: Mapping[str, int]) -> Plan:

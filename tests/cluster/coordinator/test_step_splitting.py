@@ -4,39 +4,15 @@ import pytest
 
 from crossfeed.cluster.coordinator.steps.scheduling import Schedule, StepInput
 from crossfeed.cluster.coordinator.steps.step_splitting import split_backfill_step
-from crossfeed.engine.dataflow import Dataflow
-from crossfeed.engine.local_steps import run_local_step
-from crossfeed.engine.step import Step
-from crossfeed.model.changes import Changes
-from crossfeed.model.errors import StepTooLargeError
-from crossfeed.model.partitions import PartitionRange
 from crossfeed.testbed.servers import PostgresServer
 from tests.cluster.test_work_bounds import NON_DIMENSION_SQL, RECORD, expect_failure
-from tests.engine.test_late_binding import TABLES, build_rows
+from tests.engine.test_late_binding import TABLES
 from tests.planner.catalog import plan_sql
 from tests.system.rebuild.support import Shop
 
 SCHEDULE = Schedule(
     [StepInput([[((name, 0), None)] for name in ("db_rates", "db_orders", "db_orders")])], RECORD
 )
-
-
-@pytest.mark.parametrize(("condition", "result_count"), [("", 10_000), (" AND r.carrier_id < o.id", 4950)])
-def test_step_is_refused_only_if_its_join_exceeds_the_limit(condition, result_count):
-    def load_table(name, rows, step):
-        [mirror] = [item for item in plan.mirrors if item.table.name == name]
-        changes = Changes.from_rows(build_rows(name, rows)).select_columns(mirror.table.arrow_schema.names)
-        return run_local_step([dataflow], step, {(mirror.name, 0): changes})[0]
-
-    plan, orders = plan_sql(NON_DIMENSION_SQL + condition, TABLES), [(key, 1, key) for key in range(100)]
-    dataflow = Dataflow([plan], [PartitionRange()], 0)
-    load_table("rates", [(key, 2, "gold", 1) for key in range(100)], Step(1, False, False))
-    dataflow.end_version(1)
-    with pytest.raises(StepTooLargeError):
-        load_table("orders", orders, Step(1000, False, False, max_join_growth=result_count - 101))
-    dataflow.roll_back(1)
-    result = load_table("orders", orders, Step(1000, False, False, max_join_growth=result_count - 100))
-    assert len(result.deltas["view"]) == result_count
 
 
 def test_tables_keep_their_order_and_the_last_split_has_no_limit():

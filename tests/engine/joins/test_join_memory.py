@@ -2,7 +2,7 @@
 
 import pytest
 
-from crossfeed.columnar.indexed_table import IndexedTable
+from crossfeed.columnar.hash_index import HashIndex
 from crossfeed.engine.relations import relation
 from tests.engine.literal_tables import LiteralTables, count_view_rows
 from tests.planner.catalog import build_table
@@ -17,13 +17,13 @@ RANGE = "o.day BETWEEN {0}.first_day AND {0}.last_day"
 def match_counts(monkeypatch):
     """The number of pairs from each probe of an index."""
 
-    def record_candidates(*arguments):
-        rows, slots = find_candidates(*arguments)
-        counts.append(len(rows))
-        return rows, slots
+    def record_matches(*arguments):
+        for rows, slots in iterate_matches(*arguments):
+            counts.append(len(rows))
+            yield rows, slots
 
-    counts, find_candidates = [], IndexedTable.find_candidates
-    monkeypatch.setattr(IndexedTable, "find_candidates", record_candidates)
+    counts, iterate_matches = [], HashIndex.iterate_matches
+    monkeypatch.setattr(HashIndex, "iterate_matches", record_matches)
     monkeypatch.setattr(relation, "_MAX_BATCH_PAIR_COUNT", 1000)
     return counts
 

@@ -121,9 +121,9 @@ def test_outer_row_with_few_results_is_not_joined_again(name, result_count, monk
     sql = f"SELECT o.id, {SUBQUERIES[name]} AS x FROM db.o"
     cluster, tuple_counts, evaluate_tuples = tables.load_view(sql), [], TupleEvaluator.evaluate_tuples
 
-    def count_tuples(evaluator, tuples):
+    def count_tuples(evaluator, tuples, *outputs):
         tuple_counts.append(len(tuples[0]))
-        return evaluate_tuples(evaluator, tuples)
+        return evaluate_tuples(evaluator, tuples, *outputs)
 
     monkeypatch.setattr(TupleEvaluator, "evaluate_tuples", count_tuples)
     [table] = [mirror.table for mirror in cluster.plan.mirrors if mirror.name == "db_r"]

@@ -121,6 +121,9 @@ class HotKeyJoin:
         }
         self._spread_right_names: list[str] = []
 
+    def has_hot_inputs(self, hot_keys: Mapping[str, HotKeys]) -> bool:
+        return any(name in hot_keys for name in self._spreadable_indexes)
+
     def exchange_copies(
         self, hot_keys: Mapping[str, HotKeys]
     ) -> Generator[list[Delivery], Received, Received]:

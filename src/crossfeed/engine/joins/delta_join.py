@@ -22,51 +22,69 @@ may lose its match r while a sibling, for which the condition rejects r, has bee
 input has at most one row for the *key* of its join. A condition does not count towards that, because an
 error makes it unknown, and every unknown match is kept.
 
-An expression may not give the result that it gave when a tuple was added. So deleted tuples are found with no
-expression, and the lineage says which candidates exist. For the same reason, u has lost the match r if the
-condition holds, or if the lineage has a tuple that starts with (u, r).
+The two equations are the same with time reversed, so one search serves both if the stage `is_stable`.
+Otherwise an expression may not give the result that it gave when a tuple was added. Deleted tuples are then
+found with no expression, and the lineage says which candidates exist. For the same reason, u has lost the
+match r if the condition holds, or if the lineage has a tuple that starts with (u, r).
 
 A later join only extends a tuple. So a tuple of the first inputs can be dropped as soon as a conjunct of the
 stage's filter rejects it, or, in the search for deleted tuples, if no tuple of the lineage starts with it.
-Key matches are tested in batches, so memory follows the tuples that remain. Whether a left join pads is
-decided before that, by its own condition alone.
+Whether a left join pads is decided before that, by its own condition alone.
+
+Each join maps batches of tuples to batches of tuples, so memory does not follow the size of the result.
 
 A tuple whose left key is an error is padded, even by an inner join, and so carries the error on.
 """
 
-from collections.abc import Iterable, Sequence
+import math
+from collections.abc import Hashable, Iterator, MutableMapping
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, Mask, find_distinct_rows, find_members
+from crossfeed.columnar.arrays import Indexes, Mask, find_distinct_rows, iterate_equal_pairs
+from crossfeed.columnar.indexed_table import NO_SLOTS
 from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.joins.fill import DriverDelta
 from crossfeed.engine.joins.join_index import JoinKeys
 from crossfeed.engine.joins.lineage import Lineage
 from crossfeed.engine.joins.tuple_evaluator import TupleEvaluator
 from crossfeed.engine.joins.tuples import (
+    BATCH_ROW_COUNT,
     TupleReader,
     Tuples,
     concatenate_tuples,
-    iterate_equal_pairs,
+    merge_batches,
     pad_tuples,
+    peek_single,
+    split_tuples,
     take_tuples,
 )
 from crossfeed.engine.relations.relation import AFTER_STEP, BEFORE_OR_AFTER_STEP, BEFORE_STEP, UNCHANGED
-from crossfeed.model.errors import StepTooLargeError
 from crossfeed.model.plan import Stage
 
 # The caller tests the tuples of the last join anyway, so they are tested early only if they multiply by more.
 _MAX_UNFILTERED_FAN_OUT = 4
 
 
-def _concatenate_matches(batches: Sequence[tuple[Indexes, Tuples]]) -> tuple[Indexes, Tuples]:
-    origins, *tuples = concatenate_tuples([[origins, *tuples] for origins, tuples in batches])
-    return origins, tuples
+_Matches = tuple[Indexes, Tuples]
+"""Tuples, and for each the index of the row or the tuple from which it was found."""
 
 
-def _find_value_only_inputs(stage: Stage) -> set[int]:
+class _Search(NamedTuple):
+    """Without `uses_conditions`, the lineage decides. The `skipped_inputs` are padded instead of joined."""
+
+    is_added: bool
+    uses_conditions: bool
+    skipped_inputs: frozenset[int] = frozenset()
+
+    @property
+    def states(self) -> Mask:
+        return AFTER_STEP if self.is_added else BEFORE_STEP
+
+
+def _find_value_only_inputs(stage: Stage) -> frozenset[int]:
     """Return the inputs that are needed neither to identify a deleted tuple, nor to find its partition."""
     required = {*stage.key_inputs}
     for output in stage.outputs:
@@ -75,13 +93,14 @@ def _find_value_only_inputs(stage: Stage) -> set[int]:
     for right, join in reversed(list(enumerate(stage.joins, start=1))):
         if right in required or join.kind == "inner" or join.condition:
             required |= {right, join.left_input}
-    return set(range(len(stage.inputs))) - required
+    return frozenset(range(len(stage.inputs))) - required
 
 
 class DeltaJoin:
     """How the current step changes the joined tuples of a stage. Some that fail its filter are left out.
 
-    A stage with a condition or an early filter needs a `lineage`. `max_growth` is `Step.max_join_growth`.
+    Stages that start with the same joins find those tuples once, in `shared_searches`. They must all see the
+    relations' own deltas, without a fill or copies. Only a result that is one batch is shared.
     """
 
     def __init__(
@@ -89,172 +108,200 @@ class DeltaJoin:
         reader: TupleReader,
         evaluator: ExpressionEvaluator,
         lineage: Lineage | None = None,
-        max_growth: int | None = None,
         driver: DriverDelta | None = None,
+        batch_row_count: int = BATCH_ROW_COUNT,
+        shared_searches: MutableMapping[Hashable, Tuples] | None = None,
     ) -> None:
         self._driver = driver or DriverDelta.from_relation(reader.relations[0])
-        self._max_growth = max_growth
+        self._batch_row_count = batch_row_count
+        self._shared_searches = {} if shared_searches is None else shared_searches
         self.evaluator = TupleEvaluator(reader, evaluator)
         self._lineage = lineage
         self._reader = reader
         self._relations = reader.relations
         self._joins = reader.joins
-        self._changed_matches: dict[tuple[int, bool, bool], Tuples] = {}
+        self._has_excluded_tuples = False
 
-    def find_deleted_candidates(self) -> Tuples:
-        """Return tuples that the step deletes if they exist. Without conditions, all do and none repeats.
+    def iterate_deleted(self, needs_values: bool = False) -> Iterator[Tuples]:
+        """Yield batches of the tuples that the step deletes.
 
-        A tuple may have -1 for an input that just supplies values.
+        With a lineage and a condition or an early filter, they are candidates, which may also repeat. Unless
+        it `needs_values`, a tuple may have -1 for an input that just supplies values.
         """
-        value_only_inputs = _find_value_only_inputs(self._reader.stage)
-        tuples = [self._driver.deleted]
-        for right, join in self._joins.items():
-            if right in value_only_inputs:
-                parts = [pad_tuples(tuples)]
+        skipped_inputs = frozenset() if needs_values else _find_value_only_inputs(self._reader.stage)
+        return self._iterate_changed(len(self._joins), _Search(False, self._lineage is None, skipped_inputs))
+
+    def iterate_added(self) -> Iterator[Tuples]:
+        """Yield batches of the tuples that the step adds."""
+        return self._iterate_changed(len(self._joins), _Search(is_added=True, uses_conditions=True))
+
+    def _iterate_changed(self, right: int, search: _Search) -> Iterator[Tuples]:
+        """Return batches of the changed tuples of the inputs up to `right`."""
+        if right == 0:
+            slots = self._driver.added if search.is_added else self._driver.deleted
+            return split_tuples([slots], self._batch_row_count)
+        skipped_inputs = tuple(sorted(index for index in search.skipped_inputs if index <= right))
+        key = (prefix := self._reader.unconditional_prefixes.get(right)), search.is_added, skipped_inputs
+        if prefix and (shared := self._shared_searches.get(key)):
+            return split_tuples(shared, self._batch_row_count)
+        batches = merge_batches(self._compute_changed(right, search), self._batch_row_count)
+        tuples, batches = peek_single(batches, [NO_SLOTS] * (right + 1))
+        if tuples and len(tuples[0]):
+            self._reader.cache_columns(tuples)
+        if tuples and prefix and not self._has_excluded_tuples:
+            self._shared_searches[key] = tuples
+        return batches
+
+    def _compute_changed(self, right: int, search: _Search) -> Iterator[Tuples]:
+        for tuples in self._iterate_changed(right - 1, search):
+            if right in search.skipped_inputs:
+                yield pad_tuples(tuples)
             else:
-                parts = [self._join_next_input(tuples, BEFORE_STEP, uses_conditions=False)[1]]
-            if len(self._relations[right].deleted):
-                parts.append(self._match_changed_rows(right, is_added=False, uses_conditions=False))
-            if join.kind == "left" and len(self._relations[right].added):
-                matched = self._match_changed_rows(
-                    right, is_added=True, uses_conditions=bool(join.condition)
-                )[:-1]
-                if join.condition:
-                    parts.append(pad_tuples(matched))
-                else:
-                    matched = self._drop_matched(matched, is_added=False, uses_conditions=False)
-                    parts.append(self._pad_unmatched(matched, BEFORE_STEP))
-            tuples = concatenate_tuples(parts)
-        return tuples
-
-    def find_added(self) -> Tuples:
-        """Return the tuples that the step adds."""
-        tuples = [self._driver.added]
-        for right, join in self._joins.items():
-            parts = [
-                self._join_next_input(tuples, AFTER_STEP, uses_conditions=True, max_growth=self._max_growth)[
-                    1
-                ]
-            ]
-            if len(self._relations[right].added):
-                parts.append(self._match_changed_rows(right, is_added=True, uses_conditions=True))
-            if join.kind == "left" and len(self._relations[right].deleted):
-                lost = self._match_changed_rows(right, is_added=False, uses_conditions=True)[:-1]
-                if not join.condition:
-                    lost = self._drop_matched(lost, is_added=True, uses_conditions=True)
-                parts.append(self._pad_unmatched(lost, AFTER_STEP))
-            if join.kind == "left":  # Whether a tuple's failure counts must not depend on how it was found.
-                parts[1:] = [
-                    self._drop_excluded(part[0], part, uses_conditions=True)[1] for part in parts[1:]
-                ]
-            tuples = concatenate_tuples(parts)
-        return tuples
-
-    def _match_changed_rows(self, right: int, *, is_added: bool, uses_conditions: bool) -> Tuples:
-        """Return U ⋈ added(R) or U ⋈ deleted(R). Without `uses_conditions`, the lineage decides."""
-        is_selective = any(map(self._reader.is_selective, range(1, right + 1)))
-        if (key := (right, is_added, uses_conditions and is_selective)) in self._changed_matches:
-            return self._changed_matches[key]
-        slots = self._relations[right].added if is_added else self._relations[right].deleted
-        join, parts = self._joins[right], []
-        for origins, matches in self._match_unchanged_left(right, slots, uses_conditions):
-            if join.kind == "inner" or not (is_added or uses_conditions):
-                matches = self._select_matches(origins, matches, uses_conditions)[1]
-            elif join.condition:  # These decide about padding, so the stage's filter must not drop any.
-                is_match = self.evaluator.evaluate_join_condition(matches)
-                if not (is_added or is_match.all()):
-                    is_match = is_match | self._find_prefixes(matches)
-                matches = take_tuples(matches, is_match)
-            parts.append(matches)
-        return self._changed_matches.setdefault(key, concatenate_tuples(parts))
-
-    def _match_unchanged_left(
-        self, right: int, right_slots: Indexes, uses_conditions: bool
-    ) -> Iterable[tuple[Indexes, Tuples]]:
-        """Yield batches of U joined by key alone to `right_slots`, and each result's index in those."""
-        reader, left = self._reader, self._joins[right].left_input
-        keys = reader.right_indexes[right].read_keys(right_slots)
-        key_ids = None
-        if len(right_slots) and any(map(reader.is_selective, range(1, right + 1))):
-            # The validity periods of one key have the same left tuples, which are found only once.
-            key_ids, keys = keys.deduplicate_rows()
-        origins, left_slots = reader.left_indexes[right].probe(keys, UNCHANGED)
-        indexes, tuples = self._find_unchanged_tuples(left, left_slots, right, uses_conditions)
-        origins = origins[indexes]
-        if key_ids is None:
-            yield origins, [*tuples, right_slots[origins]]
-            return
-        for rows, indexes in iterate_equal_pairs(key_ids, origins):
-            yield rows, [*take_tuples(tuples, indexes), right_slots[rows]]
-
-    def _find_unchanged_tuples(
-        self, input_index: int, slots: Indexes, input_count: int, uses_conditions: bool
-    ) -> tuple[Indexes, Tuples]:
-        """Return the tuples of U that have `slots` of one input, and each one's index in `slots`."""
-        if input_index == 0:
-            selection = self._driver.find_admitted(slots)
-            origins, tuples = np.arange(len(slots))[selection], [slots[selection]]
-        else:
-            batches = self._match_unchanged_left(input_index, slots, uses_conditions)
-            origins, tuples = _concatenate_matches(
-                [self._select_matches(*batch, uses_conditions) for batch in batches]
+                yield from (
+                    part for _, part in self._join_next(tuples, search.states, search.uses_conditions)
+                )
+        relation, join = self._relations[right], self._joins[right]
+        own, opposite = (relation.added, relation.deleted)[:: 1 if search.is_added else -1]
+        for [slots] in split_tuples([own], self._batch_row_count):
+            yield from (part for _, part in self._match_unchanged_left(right, slots, search.uses_conditions))
+        for slots in self._split_by_key(right, opposite) if join.kind == "left" else ():
+            find_unmatched = (
+                self._find_unmatched_by_condition if join.condition else self._find_unmatched_by_key
             )
-        while len(tuples) < input_count:
-            # A padded tuple is unchanged only if it has no match in either state.
-            indexes, tuples = self._join_next_input(tuples, BEFORE_OR_AFTER_STEP, uses_conditions)
-            states = self._relations[len(tuples) - 1].states
-            is_unchanged = (tuples[-1] < 0) | UNCHANGED[states[tuples[-1]]]
-            origins, tuples = origins[indexes[is_unchanged]], take_tuples(tuples, is_unchanged)
-        return origins, tuples
+            for tuples in find_unmatched(right, slots, search):
+                # Whether a tuple's failure counts must not depend on how it was found.
+                origins = np.arange(len(tuples[0]))
+                yield self._drop_excluded(origins, pad_tuples(tuples), search.uses_conditions)[1]
 
-    def _join_next_input(
-        self, tuples: Tuples, states: Mask, uses_conditions: bool, max_growth: int | None = None
-    ) -> tuple[Indexes, Tuples]:
-        """Join `tuples` to the next input's rows in `states`. Also return each result's index in `tuples`."""
-        result_count = 0
+    def _split_by_key(self, right: int, slots: Indexes) -> Iterator[Indexes]:
+        """Yield batches of `slots` of the input `right`, with all rows of a key in one."""
+        if (part_count := math.ceil(len(slots) / self._batch_row_count)) <= 1:
+            yield from [slots] * part_count
+            return
+        hashes = (
+            self._reader.right_indexes[right].hash_keys(batch)
+            for [batch] in split_tuples([slots], self._batch_row_count)
+        )
+        parts = np.concatenate([(item % np.uint64(part_count)).astype(np.uint16) for item in hashes])
+        yield from filter(len, (slots[parts == part] for part in range(part_count)))
 
-        def count_results(origins: Indexes) -> None:
-            nonlocal result_count
-            result_count += len(origins)
-            if max_growth is not None and result_count > tuple_count + max_growth:
-                raise StepTooLargeError(
-                    f"a join of {tuple_count:,} rows has at least {result_count:,} results"
+    def _find_unmatched_by_key(self, right: int, slots: Indexes, search: _Search) -> Iterator[Tuples]:
+        """Yield the tuples of U that match `slots`, and no row in `search.states`."""
+        index = self._reader.right_indexes[right]
+        keys = index.read_keys(slots)
+        keys = keys.deduplicate_rows()[1] if right in self._reader.stage.key_inputs else keys
+        is_matched = index.has_match(keys, search.states, lambda rows, _: np.ones(len(rows), np.bool_))
+        if not is_matched.all():
+            keys = keys.take_rows(np.flatnonzero(~is_matched))
+            yield from (tuples for _, tuples in self._probe_left(right, keys, search.uses_conditions))
+
+    def _find_unmatched_by_condition(self, right: int, slots: Indexes, search: _Search) -> Iterator[Tuples]:
+        """Like `_find_unmatched_by_key`, but without `search.uses_conditions`, those that match `slots`."""
+        index, join = self._reader.right_indexes[right], self._joins[right]
+        key_ids, keys = index.read_keys(slots).deduplicate_rows()
+
+        def select_unmatched(origins: Indexes, tuples: Tuples) -> Tuples:
+            is_affected = np.zeros(len(origins), np.bool_)
+            for rows, indexes in iterate_equal_pairs(key_ids, origins, self._batch_row_count):
+                matches = [*take_tuples(tuples, indexes), slots[rows]]
+                is_match = self.evaluator.evaluate_join_condition(matches)
+                if search.is_added and self._lineage and not is_match.all():
+                    is_match = is_match | self._lineage.find_prefixes(matches)
+                is_affected[indexes[is_match]] = True
+            tuples = take_tuples(tuples, is_affected)
+            if not search.uses_conditions or len(tuples[0]) == 0:
+                return tuples
+            is_matched = index.has_match(
+                self._read_left_keys(tuples),
+                search.states,
+                lambda rows, slots: self.evaluator.evaluate_join_condition(
+                    [*take_tuples(tuples, rows), slots]
+                ),
+            )
+            return take_tuples(tuples, ~is_matched)
+
+        batches = (select_unmatched(*item) for item in self._probe_left(right, keys, uses_conditions=True))
+        if not (
+            join.pruning_columns
+            and any(len(self._relations[i].error_slots) for i in (right, join.left_input))
+        ):
+            yield from batches
+        elif parts := list(batches):  # With an error in a pruning column, a tuple matches several keys.
+            tuples, key_inputs = concatenate_tuples(parts), self._reader.stage.key_inputs
+            yield take_tuples(
+                tuples, find_distinct_rows([pa.array(tuples[i]) for i in key_inputs if i < right])
+            )
+
+    def _match_unchanged_left(self, right: int, slots: Indexes, uses_conditions: bool) -> Iterator[_Matches]:
+        """Yield batches of U joined to `slots` of the input `right`."""
+        keys = self._reader.right_indexes[right].read_keys(slots)
+        if not any(map(self._reader.is_selective, range(1, right + 1))):
+            for origins, tuples in self._probe_left(right, keys, uses_conditions):
+                yield origins, [*tuples, slots[origins]]
+            return
+        # The validity periods of one key have the same left tuples, which are found only once.
+        key_ids, keys = keys.deduplicate_rows()
+        for origins, tuples in self._probe_left(right, keys, uses_conditions):
+            for rows, indexes in iterate_equal_pairs(key_ids, origins, self._batch_row_count):
+                yield self._select_matches(
+                    rows, [*take_tuples(tuples, indexes), slots[rows]], uses_conditions
                 )
 
+    def _probe_left(self, right: int, keys: JoinKeys, uses_conditions: bool) -> Iterator[_Matches]:
+        """Yield batches of the tuples of U that have `keys` as their left key of the input `right`."""
+        left, index = self._joins[right].left_input, self._reader.left_indexes[right]
+        for origins, slots in index.iterate_matches(keys, UNCHANGED, self._batch_row_count):
+            if left:
+                batches = self._match_unchanged_left(left, slots, uses_conditions)
+            else:
+                selection = self._driver.find_admitted(slots)
+                batches = iter([(np.arange(len(slots))[selection], [slots[selection]])])
+            for indexes, tuples in batches:
+                yield from self._extend_unchanged(origins[indexes], tuples, right, uses_conditions)
+
+    def _extend_unchanged(
+        self, origins: Indexes, tuples: Tuples, input_count: int, uses_conditions: bool
+    ) -> Iterator[_Matches]:
+        """Yield batches of the unchanged tuples of `input_count` inputs that start with `tuples`."""
+        if len(tuples) == input_count:
+            yield from [(origins, tuples)] if len(origins) else []
+            return
+        states = self._relations[len(tuples)].states
+        # A padded tuple is unchanged only if it has no match in either state.
+        for indexes, extended in self._join_next(tuples, BEFORE_OR_AFTER_STEP, uses_conditions):
+            if not (is_unchanged := (extended[-1] < 0) | UNCHANGED[states[extended[-1]]]).all():
+                indexes, extended = indexes[is_unchanged], take_tuples(extended, is_unchanged)
+            yield from self._extend_unchanged(origins[indexes], extended, input_count, uses_conditions)
+
+    def _join_next(self, tuples: Tuples, states: Mask, uses_conditions: bool) -> Iterator[_Matches]:
+        """Yield batches of `tuples` joined to the next input's rows in `states`."""
         right, tuple_count = len(tuples), len(tuples[0])
         if tuple_count == 0:
-            return tuples[0], pad_tuples(tuples)
-        join, keys = self._joins[right], self._read_left_keys(tuples)
-        index = self._reader.right_indexes[right]
-        is_unmatched = np.ones(tuple_count, np.bool_)
-        if self._reader.is_selective(right):
-            batches = []
-            for origins, slots in index.iterate_matches(keys, states):
-                matches = [*take_tuples(tuples, origins), slots]
-                if uses_conditions:
-                    origins, matches = self._apply_condition(origins, matches)
-                if uses_conditions or not join.condition:
-                    is_unmatched[origins] = False
-                batches.append(self._drop_excluded(origins, matches, uses_conditions))
-                count_results(batches[-1][0])
-        else:
-            if max_growth is not None and right in self._reader.stage.key_inputs:
-                for origins, _ in index.iterate_matches(keys, states):
-                    count_results(origins)
-            origins, slots = index.probe(keys, states)
+            return
+        join, index = self._joins[right], self._reader.right_indexes[right]
+        batches = index.iterate_matches(self._read_left_keys(tuples), states, self._batch_row_count)
+        single, batches = peek_single(batches, (NO_SLOTS, NO_SLOTS))
+        if single and not join.condition:
+            origins, slots = single
             keeps_all = join.kind == "left" or len(origins) == tuple_count
             if keeps_all and not (origins[1:] == origins[:-1]).any():
                 # Each tuple gives one result, so the arrays of `tuples` need no copy.
                 padded = pad_tuples(tuples)
                 padded[-1][origins] = slots
-                return np.arange(tuple_count), padded
-            is_unmatched[origins] = False
-            batches = [(origins, [*take_tuples(tuples, origins), slots])]
+                yield self._drop_excluded(np.arange(tuple_count), padded, uses_conditions)
+                return
+        is_unmatched = np.ones(tuple_count, np.bool_)
+        for origins, slots in batches:
+            matches = [*take_tuples(tuples, origins), slots]
+            if uses_conditions:
+                origins, matches = self._apply_condition(origins, matches)
+            if uses_conditions or not join.condition:
+                is_unmatched[origins] = False
+            yield self._drop_excluded(origins, matches, uses_conditions)
         is_padded = is_unmatched if join.kind == "left" else self._reader.find_unknown_keys(right, tuples)
         if is_padded is not None:
             padded = pad_tuples(take_tuples(tuples, is_padded))
-            batches.append(self._drop_excluded(np.flatnonzero(is_padded), padded, uses_conditions))
-        return _concatenate_matches(batches)
+            yield self._drop_excluded(np.flatnonzero(is_padded), padded, uses_conditions)
 
     def _select_matches(
         self, origins: Indexes, matches: Tuples, uses_conditions: bool
@@ -276,14 +323,13 @@ class DeltaJoin:
             is_tested = len(origins) > _MAX_UNFILTERED_FAN_OUT * (1 + int(np.count_nonzero(np.diff(origins))))
         if not is_tested or len(origins) == 0:
             return origins, tuples
-        is_kept = (
-            self.evaluator.evaluate_early_filter(tuples) if uses_conditions else self._find_prefixes(tuples)
-        )
+        if uses_conditions:
+            is_kept = self.evaluator.evaluate_early_filter(tuples)
+        else:
+            assert self._lineage is not None
+            is_kept = self._lineage.find_prefixes(tuples)
+        self._has_excluded_tuples = True
         return origins[is_kept], take_tuples(tuples, is_kept)
-
-    def _find_prefixes(self, tuples: Tuples) -> Mask:
-        assert self._lineage is not None
-        return self._lineage.find_prefixes(tuples)
 
     def _read_left_keys(self, tuples: Tuples) -> JoinKeys:
         left = self._joins[len(tuples)].left_input
@@ -295,26 +341,3 @@ class DeltaJoin:
             return origins, matches
         is_kept = self.evaluator.evaluate_join_condition(matches)
         return origins[is_kept], take_tuples(matches, is_kept)
-
-    def _drop_matched(self, tuples: Tuples, *, is_added: bool, uses_conditions: bool) -> Tuples:
-        """Drop the `tuples` of U whose key is in added(R) or deleted(R). So an update in R costs no probe."""
-        right, left = len(tuples), self._joins[len(tuples)].left_input
-        if len(self._relations[right].added) == 0 or len(self._relations[right].deleted) == 0:
-            return tuples
-        matches = self._match_changed_rows(right, is_added=is_added, uses_conditions=uses_conditions)
-        return take_tuples(tuples, ~find_members(tuples[left], matches[left]))
-
-    def _pad_unmatched(self, tuples: Tuples, states: Mask) -> Tuples:
-        """Pad the distinct `tuples` that match none of the next input's rows in `states`."""
-        right, key_inputs = len(tuples), self._reader.stage.key_inputs
-        if len(tuples[0]) == 0:
-            return pad_tuples(tuples)
-        if right in key_inputs or self._joins[right].condition:
-            key_columns = [pa.array(tuples[index]) for index in key_inputs if index < right]
-            tuples = take_tuples(tuples, find_distinct_rows(key_columns))
-        is_matched = self._reader.right_indexes[right].has_match(
-            self._read_left_keys(tuples),
-            states,
-            lambda rows, slots: self.evaluator.evaluate_join_condition([*take_tuples(tuples, rows), slots]),
-        )
-        return pad_tuples(take_tuples(tuples, ~is_matched))

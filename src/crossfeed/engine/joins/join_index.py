@@ -16,8 +16,9 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, Mask, find_members
-from crossfeed.columnar.hashing import assign_group_ids_by_hash, hash_columns
+from crossfeed.columnar.arrays import Indexes, Mask, find_members, find_representatives
+from crossfeed.columnar.hashing import Hashes, assign_group_ids_by_hash, hash_columns
+from crossfeed.columnar.indexed_table import NO_LIMIT
 from crossfeed.engine.relations.error_causes import find_error_cells
 from crossfeed.engine.relations.layout import RelationLayout
 from crossfeed.engine.relations.relation import UNCHANGED, Relation
@@ -32,10 +33,12 @@ class JoinKeys(NamedTuple):
     def deduplicate_rows(self) -> tuple[Indexes, "JoinKeys"]:
         """Return the index of each row among the distinct rows, and those rows."""
         flags = [] if self.has_error is None else [pa.array(self.has_error)]
-        key_ids, _ = assign_group_ids_by_hash([*self.arrays, *flags])
-        rows = np.unique(key_ids, return_index=True)[1]
+        key_ids, key_count = assign_group_ids_by_hash([*self.arrays, *flags])
+        return key_ids, self.take_rows(find_representatives(key_ids, key_count))
+
+    def take_rows(self, rows: Indexes) -> "JoinKeys":
         has_error = None if self.has_error is None else self.has_error[rows]
-        return key_ids, JoinKeys([array.take(rows) for array in self.arrays], has_error)
+        return JoinKeys([array.take(rows) for array in self.arrays], has_error)
 
 
 class JoinIndex:
@@ -60,17 +63,14 @@ class JoinIndex:
     def read_keys(self, slots: Indexes) -> JoinKeys:
         return JoinKeys(self._relation.read_columns(self._names, slots), self._find_errors(slots))
 
-    def probe(self, keys: JoinKeys, states: Mask) -> tuple[Indexes, Indexes]:
-        matches = self._relation.probe(self._names, keys.arrays, states)
-        if not (others := list(self._iterate_error_matches(keys, states))):
-            return matches
-        rows, slots = map(np.concatenate, zip(matches, *others, strict=True))
-        order = np.argsort(rows, kind="stable")
-        return rows[order], slots[order]
+    def hash_keys(self, slots: Indexes) -> Hashes:
+        """Return the hashes of the key columns alone, which rows that share a match have in common."""
+        return hash_columns(self._relation.read_columns(self._key_names, slots))
 
-    def iterate_matches(self, keys: JoinKeys, states: Mask) -> Iterator[tuple[Indexes, Indexes]]:
-        """Unlike in a `Relation`, one key's rows may be in several batches."""
-        yield from self._relation.iterate_matches(self._names, keys.arrays, states)
+    def iterate_matches(
+        self, keys: JoinKeys, states: Mask, max_pair_count: int = NO_LIMIT
+    ) -> Iterator[tuple[Indexes, Indexes]]:
+        yield from self._relation.iterate_matches(self._names, keys.arrays, states, max_pair_count)
         yield from self._iterate_error_matches(keys, states)
 
     def has_match(

@@ -156,8 +156,8 @@ class LimitedJoin:
         if len(tuples[0]) == 0:
             return tuples, []
         outputs = [self._outputs[name] for name, _ in order]
-        evaluator = TupleEvaluator(self._reader, self._evaluator, outputs)
-        tuples, values, error_masks, _ = evaluator.evaluate_tuples(tuples)
+        evaluator = TupleEvaluator(self._reader, self._evaluator)
+        tuples, values, error_masks, _ = evaluator.evaluate_tuples(tuples, outputs)
         if len(tuples[0]) == 0:
             return tuples, []
         keys = list(map(self._evaluator.compute_sort_keys, values, (item.column.type for item in outputs)))

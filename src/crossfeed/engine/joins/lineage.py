@@ -95,9 +95,10 @@ class Lineage:
         row_ids = self._reader.read_row_ids(self._conditional_inputs, tuples)
         self.relation.add_rows(pa.table([*keys, *row_ids, *values], self.relation.schema.names))
 
-    def read_deleted(self) -> tuple[list[pa.Array], list[pa.Array]]:
-        """Return the `keys` and the `values` with which the step's deleted tuples were added."""
-        arrays = self.relation.read_columns([*self._key_names, *self._value_names], self.relation.deleted)
+    def read_deleted(self, start: int) -> tuple[list[pa.Array], list[pa.Array]]:
+        """Return the `keys` and the `values` of the step's deleted tuples, without the first `start`."""
+        names = [*self._key_names, *self._value_names]
+        arrays = self.relation.read_columns(names, self.relation.deleted[start:])
         return arrays[: len(self._key_names)], arrays[len(self._key_names) :]
 
     def _get_prefix_key(self, input_count: int) -> tuple[list[int], tuple[str, ...]]:

@@ -54,12 +54,8 @@ def _build_null_causes(tuples: Tuples) -> pa.Array:
 class TupleEvaluator:
     """For one step. Arguments named `input_causes` say, by input, why each tuple's match is unknown."""
 
-    def __init__(
-        self, reader: TupleReader, evaluator: ExpressionEvaluator, outputs: Sequence[Output] | None = None
-    ) -> None:
-        """`outputs` are evaluated instead of those of the stage."""
+    def __init__(self, reader: TupleReader, evaluator: ExpressionEvaluator) -> None:
         self._reader = reader
-        self._outputs = reader.stage.outputs if outputs is None else outputs
         self._stage = reader.stage
         self._evaluator = evaluator
         self._has_failed_match = False
@@ -70,17 +66,19 @@ class TupleEvaluator:
         is_active = np.ones(len(tuples[0]), np.bool_)
         if condition is None or len(is_active) == 0:
             return is_active
-        if not self._may_have_errors(tuples):
+        if not self.may_have_errors(tuples):
             with suppress(DataError):
                 return self._evaluate_condition(condition, tuples)
             self._has_failed_match = True
         input_causes = [*self._trace_joins(tuples[:-1])[0], _build_null_causes(tuples)]
-        return self._evaluate_conjuncts(condition, "ON", tuples, input_causes, is_active)[0]
+        is_kept, causes = self._evaluate_conjuncts(condition, "ON", tuples, input_causes, is_active)
+        self._has_failed_match |= causes.null_count < len(causes)
+        return is_kept
 
     def evaluate_early_filter(self, tuples: Tuples) -> Mask:
         """Return for which `tuples` the early filter of their last input is true or unknown."""
         condition = self._reader.early_filters[len(tuples) - 1]
-        if not self._may_have_errors(tuples):
+        if not self.may_have_errors(tuples):
             with suppress(DataError):
                 return self._evaluate_condition(condition, tuples)
         is_active = np.ones(len(tuples[0]), np.bool_)
@@ -88,26 +86,28 @@ class TupleEvaluator:
             0
         ]
 
-    def evaluate_tuples(self, tuples: Tuples) -> EvaluatedTuples:
-        if not self._may_have_errors(tuples):
+    def evaluate_tuples(self, tuples: Tuples, outputs: Sequence[Output] | None = None) -> EvaluatedTuples:
+        """`outputs` are evaluated instead of those of the stage."""
+        outputs = self._stage.outputs if outputs is None else outputs
+        if not self.may_have_errors(tuples):
             with suppress(DataError):
-                return self.evaluate_without_errors(tuples, self._outputs)
-        return self._evaluate_with_errors(tuples)
+                return self.evaluate_without_errors(tuples, outputs)
+        return self._evaluate_with_errors(tuples, outputs)
 
     def find_errors(self, tuples: Tuples) -> tuple[Tuples, pa.Array]:
         """Like `evaluate_tuples`, but return only the tuples and their causes."""
         result = None
-        if not self._may_have_errors(tuples):
+        if not self.may_have_errors(tuples):
             with suppress(DataError):
-                computed = [output for output in self._outputs if not output.expression.is_column]
+                computed = [output for output in self._stage.outputs if not output.expression.is_column]
                 result = self.evaluate_without_errors(tuples, computed)
-        result = result or self._evaluate_with_errors(tuples)
+        result = result or self._evaluate_with_errors(tuples, self._stage.outputs)
         return result.tuples, result.causes
 
     def evaluate_without_errors(self, tuples: Tuples, outputs: Sequence[Output]) -> EvaluatedTuples:
         """Treat error cells as NULL, and raise `DataError` if an expression fails."""
         if self._stage.filter and len(tuples[0]):
-            tuples = take_tuples(tuples, self._evaluate_condition(self._stage.filter, tuples))
+            tuples = self._reader.select_tuples(tuples, self._evaluate_condition(self._stage.filter, tuples))
         arguments = (argument for output in outputs for argument in output.expression.arguments)
         columns, row_count = self._reader.read_columns(arguments, tuples), len(tuples[0])
         values = self._evaluator.evaluate_outputs(outputs, columns.__getitem__, row_count)
@@ -120,12 +120,12 @@ class TupleEvaluator:
         """
         [column] = output.expression.arguments
         values = self._reader.read_column(column, tuples)
-        if column.input_index == 0 or not self._may_have_errors(tuples):
+        if column.input_index == 0 or not self.may_have_errors(tuples):
             return values
         is_known = ~get_validity(self._trace_joins(tuples)[0][column.input_index])
         return scatter_values(values.filter(is_known), is_known)
 
-    def _may_have_errors(self, tuples: Tuples) -> bool:
+    def may_have_errors(self, tuples: Tuples) -> bool:
         return self._has_failed_match or any(
             relation.has_errors(slots)
             for relation, slots in zip(self._reader.relations, tuples, strict=False)
@@ -135,7 +135,7 @@ class TupleEvaluator:
         columns = self._reader.read_columns(condition.arguments, tuples)
         return self._evaluator.evaluate_condition(condition, columns.__getitem__, len(tuples[0]))
 
-    def _evaluate_with_errors(self, tuples: Tuples) -> EvaluatedTuples:
+    def _evaluate_with_errors(self, tuples: Tuples, outputs: Sequence[Output]) -> EvaluatedTuples:
         input_causes, causes = self._trace_joins(tuples)
         is_kept = np.ones(len(tuples[0]), np.bool_)
         if condition := self._stage.filter:
@@ -144,7 +144,7 @@ class TupleEvaluator:
             )
             causes = coalesce_causes(causes, filter_causes)
         masks, arrays, cell_errors = get_validity(causes) * EXISTENCE_BIT, [], []
-        for index, output in enumerate(self._outputs):
+        for index, output in enumerate(outputs):
             unknown = self._find_argument_causes(output.expression, tuples, input_causes)
             values, cell_causes = self._evaluate_output(output, tuples, is_kept, unknown)
             cell_errors.append(get_validity(cell_causes))

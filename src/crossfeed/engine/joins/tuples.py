@@ -1,7 +1,9 @@
 """Joined rows as tuples of slots, and the reading of their columns."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -17,8 +19,9 @@ from crossfeed.model.row_errors import ErrorSample
 Tuples = list[Indexes]
 """One array of slots per input joined so far, all of the same length. Slot -1 is padding."""
 
+_Batch = TypeVar("_Batch")
 _NO_ROW_ID = pa.scalar(0, pa.int64())
-_BATCH_ROW_COUNT = 250_000
+BATCH_ROW_COUNT = 250_000
 
 
 def take_tuples(tuples: Tuples, selection: Indexes | Mask | slice) -> Tuples:
@@ -29,20 +32,30 @@ def concatenate_tuples(parts: Sequence[Tuples]) -> Tuples:
     return parts[0] if len(parts) == 1 else [np.concatenate(slots) for slots in zip(*parts, strict=True)]
 
 
-def split_tuples(tuples: Tuples) -> Iterator[Tuples]:
-    for start in range(0, len(tuples[0]), _BATCH_ROW_COUNT):
-        yield take_tuples(tuples, slice(start, start + _BATCH_ROW_COUNT))
+def split_tuples(tuples: Tuples, max_count: int = BATCH_ROW_COUNT) -> Iterator[Tuples]:
+    """A single batch has the arrays of `tuples` themselves, whose columns may be cached."""
+    for start in range(0, tuple_count := len(tuples[0]), max_count):
+        yield tuples if tuple_count <= max_count else take_tuples(tuples, slice(start, start + max_count))
 
 
-def iterate_equal_pairs(left: Indexes, right: Indexes) -> Iterator[tuple[Indexes, Indexes]]:
-    """Yield one or more batches of all pairs of indexes at which `left` and `right` have the same value."""
-    order = np.argsort(right, kind="stable")
-    starts, ends = (np.searchsorted(right[order], left, side) for side in ("left", "right"))
-    batch_numbers = np.cumsum(ends - starts) // _BATCH_ROW_COUNT
-    for batch in np.split(np.arange(len(left)), np.flatnonzero(np.diff(batch_numbers)) + 1):
-        counts = ends[batch] - starts[batch]
-        offsets = np.repeat(ends[batch] - np.cumsum(counts), counts) + np.arange(counts.sum())
-        yield np.repeat(batch, counts), order[offsets]
+def merge_batches(batches: Iterable[Tuples], max_count: int) -> Iterator[Tuples]:
+    """Yield the tuples of `batches` in non-empty batches of up to `max_count`."""
+    pending: list[Tuples] = []
+    pending_count = 0
+    for batch in (part for tuples in batches for part in split_tuples(tuples, max_count)):
+        if pending_count + len(batch[0]) > max_count:
+            yield concatenate_tuples(pending)
+            pending, pending_count = [], 0
+        pending.append(batch)
+        pending_count += len(batch[0])
+    if pending:
+        yield concatenate_tuples(pending)
+
+
+def peek_single(batches: Iterator[_Batch], empty: _Batch) -> tuple[_Batch | None, Iterator[_Batch]]:
+    """Return the only batch, `empty` if there is none, or None if there are more. Also return all."""
+    first = list(itertools.islice(batches, 2))
+    return (first[0] if first else empty) if len(first) < 2 else None, itertools.chain(first, batches)
 
 
 def pad_tuples(tuples: Tuples) -> Tuples:
@@ -72,6 +85,7 @@ class TupleReader:
     """The inputs of `stage`. The dictionaries are by the index of the right input.
 
     `early_filters` cover only the first `filtered_input_count` inputs, if that is given.
+    `unconditional_prefixes` identify the joins up to an input, where no expression has to reject a tuple.
     """
 
     def __init__(
@@ -97,6 +111,14 @@ class TupleReader:
             self.right_indexes[right] = JoinIndex(
                 self.relations[right], self.layouts[right], join.right_columns, [name for _, name in pairs]
             )
+        # The early filter of the last join is optional, since the caller applies the whole filter.
+        required = {*self.early_filters} - {len(stage.joins)}
+        self.unconditional_prefixes = {
+            right: repr((stage.inputs[: right + 1], stage.joins[:right]))
+            for right in itertools.takewhile(
+                lambda i: not (self.joins[i].condition or i in required), self.joins
+            )
+        }
 
     def is_selective(self, right: int) -> bool:
         """Return whether an expression may reject a tuple that ends with a key match in the input `right`."""
@@ -105,6 +127,19 @@ class TupleReader:
     def create_indexes(self) -> None:
         for index in (*self.left_indexes.values(), *self.right_indexes.values()):
             index.create_index()
+
+    def cache_columns(self, tuples: Tuples) -> None:
+        """Keep the columns that are read for the arrays of `tuples`, while those exist in this step."""
+        for relation, slots in zip(self.relations, tuples, strict=False):
+            relation.column_cache.add_slots(slots)
+
+    def select_tuples(self, tuples: Tuples, is_selected: Mask) -> Tuples:
+        """Like `take_tuples`, but the result takes its columns from those that are cached for `tuples`."""
+        if is_selected.all():
+            return tuples
+        indexes = np.flatnonzero(is_selected)
+        pairs = zip(self.relations, tuples, strict=False)
+        return [relation.column_cache.select_slots(slots, indexes) for relation, slots in pairs]
 
     def read_column(self, column: InputColumn, tuples: Tuples) -> pa.Array:
         return self.read_columns([column], tuples)[column]

@@ -39,6 +39,10 @@ class OperatorResult(NamedTuple):
     errors: ViewErrors = NO_ERRORS
 
 
+class ExclusiveRound(list[Delivery]):
+    """Deliveries that are exchanged at once. No other operator runs before their operator continues."""
+
+
 OperatorRun = Generator[list[Delivery] | Lookups, Any, OperatorResult]
 
 
@@ -58,7 +62,8 @@ class Operator(ABC):
         """Compute the output's delta from those of the inputs.
 
         Yielding deliveries exchanges rows with this operator in the other ranges, and gives what this range
-        has received. All ranges must do so equally often, whatever rows they have.
+        has received. All ranges must do so equally often, whatever rows they have, or agree on further rounds
+        by what they have sent to all.
         """
 
     def clear_caches(self) -> None:  # noqa: B027

@@ -13,7 +13,7 @@ from crossfeed.engine.joins.bounds import TermBounds
 from crossfeed.engine.joins.delta_join import DeltaJoin
 from crossfeed.engine.joins.fill import Driver, DriverDelta
 from crossfeed.engine.joins.lineage import Lineage
-from crossfeed.engine.joins.tuples import TupleReader, split_tuples, take_tuples
+from crossfeed.engine.joins.tuples import TupleReader, take_tuples
 from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
 from crossfeed.engine.relations.error_causes import sample_recorded_errors
 from crossfeed.engine.relations.layout import get_checked_stage, get_fact_errors_name, get_flat_errors_name
@@ -57,7 +57,7 @@ class BindingCheckOperator(Operator):
         with self._hot_keys.include_copies(hot_keys, copies):
             driver = self._driver.compute_delta(context.step.fills.get(self._reader.stage.name))
             if (any(deltas) or copies) and (has_errors or not self._bounds.excludes_failures()):
-                self._check_changed_tuples(driver)
+                self._check_changed_tuples(driver, context.get_batch_row_count(self._reader.relations))
         errors = self._reader.sample_right_key_errors(self._first_dimension, self._state.router.range_index)
         return OperatorResult(None, ViewErrors(errors + sample_recorded_errors(self._errors.relation)))
 
@@ -67,15 +67,16 @@ class BindingCheckOperator(Operator):
     def close(self) -> None:
         self._bounds.close()
 
-    def _check_changed_tuples(self, driver: DriverDelta) -> None:
-        join = DeltaJoin(self._reader, self._state.evaluator, self._errors, driver=driver)
-        if len(self._errors.relation.list_error_slots()):
-            self._errors.delete_tuples(join.find_deleted_candidates())
-        added = self._hot_keys.select_own_tuples(join.find_added())
-        for batch in split_tuples(added):
+    def _check_changed_tuples(self, driver: DriverDelta, batch_row_count: int) -> None:
+        join = DeltaJoin(self._reader, self._state.evaluator, self._errors, driver, batch_row_count)
+        for batch in join.iterate_deleted() if len(self._errors.relation.list_error_slots()) else ():
+            self._errors.delete_tuples(batch)
+        checked_count = 0
+        for batch in map(self._hot_keys.select_own_tuples, join.iterate_added()):
             tuples, causes = join.evaluator.find_errors(self._errors.select_new_tuples(batch))
             if causes.null_count < len(causes):
                 tuples = take_tuples(tuples, get_validity(causes))
                 keys = self._hot_keys.read_keys(self._reader, tuples)
                 self._errors.add_tuples(tuples, keys, [causes.drop_null()])
-        self._bounds.record_checked_rows(len(added[0]))
+            checked_count += len(batch[0])
+        self._bounds.record_checked_rows(checked_count)

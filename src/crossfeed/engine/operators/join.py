@@ -1,33 +1,50 @@
-"""The operator of a `Stage`: a delta join, a filter and a projection.
+"""What the operators of a `Stage` have in common: a delta join, a filter and a projection.
 
     d(stage) = project(filter(d(inputs[0] ⋈ inputs[1] ⋈ ...)))
 
-Expressions are evaluated only for added tuples. If any decides which rows exist or where they are stored, the
-stage records its output rows in a lineage, and takes the deleted ones from there.
+The delta is computed in batches, whose order does not matter: all deletes refer to the rows before the step.
+If an expression decides which rows exist or where they are stored, a stable stage evaluates it again for the
+deleted tuples. Any other records its output rows in a lineage, and takes the deleted ones from there.
 """
 
-from collections.abc import Sequence
+import itertools
+from abc import abstractmethod
+from collections.abc import Generator, Iterator, Sequence
+from typing import NamedTuple
 
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import get_arrays
+from crossfeed.columnar.indexed_table import NO_SLOTS
 from crossfeed.engine.distribution.hot_keys import HotKeyJoin
 from crossfeed.engine.distribution.partitioning import assign_group_partitions, assign_partitions, hash_groups
+from crossfeed.engine.distribution.routing import Delivery, Received
 from crossfeed.engine.joins.delta_join import DeltaJoin
 from crossfeed.engine.joins.fill import Driver, DriverDelta
 from crossfeed.engine.joins.limited_join import LimitedJoin
 from crossfeed.engine.joins.lineage import Lineage
-from crossfeed.engine.joins.tuple_evaluator import EvaluatedTuples
-from crossfeed.engine.joins.tuples import TupleReader
-from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
-from crossfeed.engine.relations.error_causes import sample_recorded_errors
-from crossfeed.engine.relations.layout import get_fact_errors_name, get_lineage_name
-from crossfeed.engine.relations.relation import UNCHANGED
+from crossfeed.engine.joins.tuple_evaluator import EvaluatedTuples, TupleEvaluator
+from crossfeed.engine.joins.tuples import TupleReader, Tuples, peek_single
+from crossfeed.engine.joins.unchanged_tuples import UpdateFilter
+from crossfeed.engine.operators.base import Operator, RangeState
+from crossfeed.engine.relations.layout import get_lineage_name
+from crossfeed.engine.relations.relation import Relation
 from crossfeed.engine.step import Step, StepContext
 from crossfeed.model.deltas import Delta
 from crossfeed.model.hot_keys import NO_HOT_KEYS, KeyDigests
+from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import Stage
-from crossfeed.model.row_errors import ViewErrors
+from crossfeed.model.row_errors import ErrorSample
+
+Rounds = Generator[list[Delivery], Received, None]
+
+
+class TupleChanges(NamedTuple):
+    """`batches` has deleted and added tuples. Finding them changes no state, so they may be left unread."""
+
+    driver: DriverDelta
+    evaluator: TupleEvaluator
+    batches: Iterator[tuple[Tuples, Tuples]]
+    is_single_batch: bool
 
 
 class JoinOperator(Operator):
@@ -37,24 +54,45 @@ class JoinOperator(Operator):
         self._stage = stage
         self._state = state
         self._layout = state.layouts[stage.name]
-        self._reader = TupleReader(stage, state.relations, state.layouts)
-        self._reader.create_indexes()
+        self._reader = reader = TupleReader(stage, state.relations, state.layouts)
+        reader.create_indexes()
         self._hot_keys = HotKeyJoin(
             state.plan, stage, state.relations, state.layouts, state.router, state.spreadable_names
         )
         self._driver = Driver(state.relations[stage.inputs[0]])
         output_names = [output.column.name for output in stage.outputs]
         self._partition_indexes = list(map(output_names.index, stage.partition_by))
+        self._partition_outputs = [stage.outputs[index] for index in self._partition_indexes]
         relation = state.relations.get(get_lineage_name(stage.name))
-        self._lineage = Lineage(relation, self._reader) if relation else None
-        is_view = stage.name == state.plan.view.name
-        self._fact_errors = state.relations.get(get_fact_errors_name(state.plan)) if is_view else None
+        self._lineage = Lineage(relation, reader) if relation else None
+        self._no_tuples = [NO_SLOTS] * len(stage.inputs)
+        self._update_filter = UpdateFilter(reader)
+        self._finds_candidates = bool(self._lineage) and any(map(reader.is_selective, reader.joins))
+        has_computed_key = not all(output.expression.is_column for output in self._partition_outputs)
+        self._evaluates_deletes = stage.is_streamed or (
+            not self._lineage and (stage.has_conditions or has_computed_key)
+        )
+        # Without unread columns, nearly every update changes the output, so comparing gains nothing.
+        self._drops_unchanged = not self._finds_candidates and self._update_filter.has_unread_columns
+        for relation, names in zip(reader.relations, self._update_filter.stored_names, strict=True):
+            if self._drops_unchanged or self._evaluates_deletes:
+                relation.column_cache.shared_names.update(names)
+        for index in stage.key_inputs if self._drops_unchanged else ():
+            reader.relations[index].column_cache.shared_names.update(reader.relations[index].key_names)
+        reader.relations[0].column_cache.shared_names.update([PARTITION_COLUMN] * self._drops_unchanged)
 
     def list_inputs(self, step: Step) -> Sequence[str]:
         return self._stage.inputs
 
-    def run_step(self, context: StepContext, deltas: Sequence[Delta | None]) -> OperatorRun:
-        step, delta = context.step, None
+    def clear_caches(self) -> None:
+        self._driver.clear_cache()
+
+    @abstractmethod
+    def _emit_changes(self, context: StepContext, driver: DriverDelta | None) -> Rounds:
+        """`driver` is None if no input has changed. While an input has hot keys, rounds must be exclusive."""
+
+    def _run_stage(self, context: StepContext, deltas: Sequence[Delta | None]) -> Rounds:
+        step = context.step
         copies = yield from self._hot_keys.exchange_copies(step.hot_keys)
         with self._hot_keys.include_copies(step.hot_keys, copies):
             reports = self._hot_keys.build_reports(step.hot_keys, step.hot_key_row_count, step.first_row_id)
@@ -63,58 +101,95 @@ class JoinOperator(Operator):
             driver = self._driver.compute_delta(fill := step.fills.get(self._stage.name))
             if fill:
                 context.watermarks[self._stage.name] = self._driver.propose_watermark(fill)
-            if any(deltas) or copies or len(driver.added):
-                delta = self._compute_delta(step, driver)
-        errors = self._reader.sample_right_key_errors(1, self._state.router.range_index)
-        if self._fact_errors and not self._state.plan.binding:
-            errors += sample_recorded_errors(self._fact_errors)
-        return OperatorResult(delta, ViewErrors(errors))
+            yield from self._emit_changes(
+                context, driver if any(deltas) or copies or len(driver.added) else None
+            )
 
-    def clear_caches(self) -> None:
-        self._driver.clear_cache()
+    def _sample_key_errors(self) -> ErrorSample:
+        return self._reader.sample_right_key_errors(1, self._state.router.range_index)
 
-    def _compute_delta(self, step: Step, driver: DriverDelta) -> Delta:
-        reader, hot_keys = self._reader, step.hot_keys.get(self._stage.name, NO_HOT_KEYS)
-        join = DeltaJoin(reader, self._state.evaluator, self._lineage, step.max_join_growth, driver)
-        key_column_count = 1 + self._layout.key_count
-        select_own_tuples = self._hot_keys.select_own_tuples
-        truncation_flags = []
-        if self._lineage:
-            if self._stage.match_limit:
-                limited_join = LimitedJoin(reader, self._state.evaluator, self._lineage, driver)
-                added = join.evaluator.evaluate_tuples(limited_join.update_prefixes())
-                truncation_flags = [limited_join.get_truncation_flags(added.tuples)]
-            else:
-                self._lineage.delete_tuples(select_own_tuples(join.find_deleted_candidates()))
-                tuples = self._lineage.select_new_tuples(select_own_tuples(join.find_added()))
-                added = join.evaluator.evaluate_tuples(tuples)
-            self._lineage.delete_keys(added.tuples)
-            deleted_keys, deleted_values = self._lineage.read_deleted()
-        else:
-            deleted = select_own_tuples(join.find_deleted_candidates())
-            added = join.evaluator.evaluate_tuples(select_own_tuples(join.find_added()))
-            deleted_keys = self._hot_keys.read_keys(reader, deleted)
-            deleted_values = [
-                join.evaluator.read_copied_output(self._stage.outputs[index], deleted)
-                for index in self._partition_indexes
-            ]
-        added_keys = self._hot_keys.read_keys(reader, added.tuples)
-        added_values = [added.values[index] for index in self._partition_indexes]
-        if self._lineage:
-            self._lineage.add_tuples(added.tuples, added_keys, added_values + truncation_flags)
-
-        names = self._layout.schema.names
-        inserted = [*self._route_keys(added_keys, added_values, hot_keys.after), *added.values]
-        inserted += [hash_groups(added_values)] if self._stage.placement == "group" else []
-        inserted += [added.error_masks, added.causes] if self._layout.error_names else []
-        delta = Delta(
-            pa.table(
-                self._route_keys(deleted_keys, deleted_values, hot_keys.before), names[:key_column_count]
-            ),
-            pa.table(inserted, names),
+    def _find_changes(self, context: StepContext, driver: DriverDelta) -> TupleChanges:
+        reader, no_tuples = self._reader, self._no_tuples
+        has_hot_inputs = self._hot_keys.has_hot_inputs(context.step.hot_keys)
+        is_shared = not has_hot_inputs and self._stage.name not in context.step.fills
+        searches = context.get_shared_searches() if is_shared else None
+        sizes = map(Relation.estimate_row_size, reader.relations, self._update_filter.stored_names)
+        batch_row_count = context.get_batch_row_count(row_size=sum(sizes) + 8 * len(reader.relations))
+        join = DeltaJoin(reader, self._state.evaluator, self._lineage, driver, batch_row_count, searches)
+        if self._stage.match_limit:
+            return TupleChanges(driver, join.evaluator, iter([(no_tuples, no_tuples)]), is_single_batch=True)
+        drops_unchanged = self._drops_unchanged and not has_hot_inputs
+        only_deleted, deleted = peek_single(
+            join.iterate_deleted(self._evaluates_deletes or drops_unchanged), no_tuples
         )
-        self._record_fact_errors(delta.deleted, added_keys, added)
-        return delta
+        only_added, added = peek_single(join.iterate_added(), no_tuples)
+        is_single_batch = only_deleted is not None and only_added is not None
+        pairs: Iterator[tuple[Tuples, Tuples]] = itertools.zip_longest(deleted, added, fillvalue=no_tuples)
+        if self._finds_candidates and not is_single_batch:  # The lineage must first lose all deleted tuples.
+            pairs = itertools.chain(
+                ((item, no_tuples) for item in deleted), ((no_tuples, item) for item in added)
+            )
+
+        def select_changed(deleted: Tuples, added: Tuples) -> tuple[Tuples, Tuples]:
+            has_pairs = drops_unchanged and len(deleted[0]) and len(added[0])
+            if has_pairs and not any(map(join.evaluator.may_have_errors, (deleted, added))):
+                pairings = searches if searches is not None and is_single_batch else {}
+                return self._update_filter.drop_unchanged(deleted, added, pairings)
+            return self._hot_keys.select_own_tuples(deleted), self._hot_keys.select_own_tuples(added)
+
+        return TupleChanges(driver, join.evaluator, itertools.starmap(select_changed, pairs), is_single_batch)
+
+    def _iterate_deltas(self, step: Step, changes: TupleChanges) -> Iterator[tuple[Delta, pa.Array]]:
+        """Yield each batch's delta, and the cause of the error in each of its inserted rows."""
+        hot_keys = step.hot_keys.get(self._stage.name, NO_HOT_KEYS)
+        for deleted, tuples in changes.batches:
+            if not (len(deleted[0]) or len(tuples[0]) or self._stage.match_limit):
+                continue
+            if self._lineage:
+                added, deleted_keys, deleted_values = self._update_lineage(
+                    self._lineage, changes, deleted, tuples
+                )
+            else:
+                added = changes.evaluator.evaluate_tuples(tuples)
+                deleted_keys, deleted_values = self._read_deleted(changes.evaluator, deleted)
+            deleted_keys = self._route_keys(deleted_keys, deleted_values, hot_keys.before)
+            deleted_rows = pa.table(deleted_keys, self._layout.schema.names[: len(deleted_keys)])
+            yield Delta(deleted_rows, self._build_rows(added, hot_keys.after)), added.causes
+
+    def _read_deleted(
+        self, evaluator: TupleEvaluator, tuples: Tuples
+    ) -> tuple[list[pa.Array], list[pa.Array]]:
+        """Return the keys of the rows that `tuples` gave, and their values of the partition key."""
+        if self._evaluates_deletes:
+            tuples, values, *_ = evaluator.evaluate_tuples(tuples, self._partition_outputs)
+        else:
+            values = [evaluator.read_copied_output(output, tuples) for output in self._partition_outputs]
+        return self._hot_keys.read_keys(self._reader, tuples), values
+
+    def _update_lineage(
+        self, lineage: Lineage, changes: TupleChanges, deleted: Tuples, tuples: Tuples
+    ) -> tuple[EvaluatedTuples, list[pa.Array], list[pa.Array]]:
+        """Return the evaluated `tuples`, followed by the result of `_read_deleted` for the deleted rows."""
+        deleted_count, truncation_flags = len(lineage.relation.deleted), []
+        if self._stage.match_limit:
+            limited_join = LimitedJoin(self._reader, self._state.evaluator, lineage, changes.driver)
+            added = changes.evaluator.evaluate_tuples(limited_join.update_prefixes())
+            truncation_flags = [limited_join.get_truncation_flags(added.tuples)]
+        else:
+            lineage.delete_tuples(deleted)
+            added = changes.evaluator.evaluate_tuples(lineage.select_new_tuples(tuples))
+        lineage.delete_keys(added.tuples)
+        values = [added.values[index] for index in self._partition_indexes] + truncation_flags
+        lineage.add_tuples(added.tuples, self._hot_keys.read_keys(self._reader, added.tuples), values)
+        return added, *lineage.read_deleted(deleted_count)
+
+    def _build_rows(self, added: EvaluatedTuples, hot_keys: KeyDigests) -> pa.Table:
+        values = [added.values[index] for index in self._partition_indexes]
+        keys = self._hot_keys.read_keys(self._reader, added.tuples)
+        arrays = [*self._route_keys(keys, values, hot_keys), *added.values]
+        arrays += [hash_groups(values)] if self._stage.placement == "group" else []
+        arrays += [added.error_masks, added.causes] if self._layout.error_names else []
+        return pa.table(arrays, self._layout.schema.names)
 
     def _route_keys(
         self, keys: list[pa.Array], values: Sequence[pa.Array], hot_keys: KeyDigests
@@ -123,16 +198,3 @@ class JoinOperator(Operator):
         if self._stage.placement == "group":
             return [assign_group_partitions(values), *keys[1:]]
         return [assign_partitions(values, keys[1:], hot_keys), *keys[1:]] if values else keys
-
-    def _record_fact_errors(
-        self, deleted: pa.Table, added_keys: Sequence[pa.Array], added: EvaluatedTuples
-    ) -> None:
-        """Workers do not hold the view's rows, so they keep those with an error in a relation of its own."""
-        if (errors := self._fact_errors) is None:
-            return
-        if len(errors.error_slots):
-            keys = get_arrays(deleted, errors.key_names)
-            errors.delete_slots(errors.probe(errors.key_names, keys, UNCHANGED)[1])
-        if added.causes.null_count < len(added.causes):
-            rows = pa.table([*added_keys, added.causes], errors.schema.names)
-            errors.add_rows(rows.filter(added.causes.is_valid()))

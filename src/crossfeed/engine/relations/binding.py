@@ -79,5 +79,6 @@ def split_view(plan: Plan) -> SplitView:
         fact_filter,
         tuple(fact_outputs),
         tuple(index for index in stage.key_inputs if index < input_count),
+        is_stable=stage.is_stable,
     )
     return SplitView(fact_stage, fact_keys, filters, outputs)

@@ -217,7 +217,7 @@ def _build_stage_layout(
 
 def _build_operation_layout(operation: Operation, inputs: Sequence[RelationLayout]) -> RelationLayout:
     if isinstance(operation, Aggregate):
-        has_errors = operation.defers_errors and bool(inputs[0].error_names)
+        has_errors = (operation.defers_errors or operation.keeps_errors) and bool(inputs[0].error_names)
         return _build_stage_layout(operation.columns, 1, is_grouped=True, has_errors=has_errors)
     keyed_inputs = inputs[:1] if isinstance(operation, AsOfMatch) else inputs
     key_count = max((layout.key_count for layout in keyed_inputs), default=1) + isinstance(operation, Unnest)
@@ -233,11 +233,11 @@ def _build_errors_layout(key_count: int) -> RelationLayout:
 
 
 def _build_lineage_layout(stage: Stage, layouts: Mapping[str, RelationLayout]) -> RelationLayout | None:
-    """Return None if no expression decides which rows the stage has, or where they are stored."""
+    """Return None if only stable expressions decide which rows the stage has, and where they are stored."""
     outputs = {output.column.name: output for output in stage.outputs}
     partition_key = [outputs[name] for name in stage.partition_by]
     is_selective = stage.has_conditions or stage.match_limit
-    if not is_selective and all(output.expression.is_column for output in partition_key):
+    if stage.is_stable or (not is_selective and all(item.expression.is_column for item in partition_key)):
         return None
     row_ids = [Column("", "BIGINT")] * _count_keys(stage, list_conditional_inputs(stage), layouts)
     truncation_flags = [Column("", "BOOLEAN")] if stage.match_limit else []

@@ -4,13 +4,15 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from functools import cached_property
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays, find_members, get_arrays, get_validity
-from crossfeed.columnar.indexed_table import NO_SLOTS, IndexedTable
+from crossfeed.columnar.indexed_table import NO_LIMIT, NO_SLOTS, IndexedTable
+from crossfeed.engine.relations.column_cache import ColumnCache
 from crossfeed.model.deltas import Delta, get_key_names
 from crossfeed.model.errors import DataError
 from crossfeed.model.partitions import PARTITION_COLUMN
@@ -36,6 +38,13 @@ class Slice(NamedTuple):
 
     number: int
     total: int
+
+
+class SignedRows(NamedTuple):
+    """Columns by stored name. The first `deleted_count` rows are deleted, and the others are added."""
+
+    columns: dict[str, pa.Array]
+    deleted_count: int
 
 
 @dataclass
@@ -66,6 +75,9 @@ class Relation(IndexedTable):
         copy_slots: The slots of `include_copies`.
         error_slots: Includes each occupied slot in which one of the columns `error_names` is not NULL.
         insert_listeners: Called with the columns of all rows that are stored, for whatever reason.
+        stream_listeners: For a streamed stage, called with each batch of its rows that have no error, and
+            the step's context.
+        column_cache: Keeps the columns that the operators of one step read.
     """
 
     def __init__(self, schema: pa.Schema, error_names: Sequence[str] = ()) -> None:
@@ -73,10 +85,10 @@ class Relation(IndexedTable):
         self.key_names = tuple(get_key_names(schema))
         self.added = self.deleted = self.error_slots = self.copy_slots = NO_SLOTS
         self.insert_listeners: list[Callable[[dict[str, pa.Array]], None]] = []
+        self.stream_listeners: list[Callable[[SignedRows, Any], None]] = []
         self._error_names = error_names
         self._versions = [_Version()]
-        # The slots and the rows of the step's last insert, which are read again without decoding.
-        self._last_insert: tuple[Indexes, dict[str, pa.Array]] | None = None
+        self.column_cache = ColumnCache()
 
     def load_rows(self, rows: pa.Table) -> None:
         """Add rows of the committed version."""
@@ -105,22 +117,19 @@ class Relation(IndexedTable):
             arrays = self.select_arrays(rows)
             slots = self.insert_arrays(arrays, _NEW)
             self.added = np.concatenate([self.added, slots]) if len(self.added) else slots
-            self._last_insert = slots, arrays
+            self.column_cache.add_slots(slots, arrays)
 
     def read_column(self, name: str, slots: Indexes) -> pa.Array:
-        if self._last_insert and slots is self._last_insert[0]:
-            return self._last_insert[1][name]
-        return super().read_column(name, slots)
+        return self.read_columns([name], slots)[0]
 
     def read_columns(self, names: Sequence[str], slots: Indexes) -> list[pa.Array]:
-        if self._last_insert and slots is self._last_insert[0]:
-            return [self._last_insert[1][name] for name in names]
-        return super().read_columns(names, slots)
+        return self.column_cache.read_columns(names, slots, super().read_columns)
 
     def delete_slots(self, slots: Indexes) -> None:
         """Delete distinct rows that the current step has not changed yet."""
         self.states[slots] &= np.uint8(_OLD | _VERSIONED)
         self.deleted = np.concatenate([self.deleted, slots])
+        self.column_cache.add_slots(self.deleted)
 
     def apply_delta(self, delta: Delta) -> None:
         if delta.deleted.num_rows:
@@ -164,44 +173,33 @@ class Relation(IndexedTable):
         The search stops at a key's first match, so that a key with millions of rows costs one probe.
         """
         is_matched = np.zeros(len(keys[0]), np.bool_)
-        is_decided = is_matched.copy()
-        for rows, slots, _ in self._probe_with_limits(key_names, keys, states, 1, is_decided):
-            rows = rows[match_pairs(rows, slots)]
-            is_matched[rows] = is_decided[rows] = True
+        undecided, limit = np.arange(len(is_matched)), 1
+        while len(undecided):
+            batch_size, is_complete = (
+                max(1, _MAX_BATCH_PAIR_COUNT // limit),
+                np.empty(len(undecided), np.bool_),
+            )
+            for start in range(0, len(undecided), batch_size):
+                batch_keys = [key.slice(start, batch_size) for key in keys]
+                rows, slots = self.find_candidates(key_names, batch_keys, states, limit)
+                is_complete[start : start + batch_size] = (
+                    np.bincount(rows, minlength=len(batch_keys[0])) < limit
+                )
+                is_key_equal = self.verify_candidates(key_names, batch_keys, rows, slots)
+                rows, slots = undecided[start + rows[is_key_equal]], slots[is_key_equal]
+                is_matched[rows[match_pairs(rows, slots)]] = True
+            remaining = np.flatnonzero(~is_complete & ~is_matched[undecided])
+            undecided, keys, limit = undecided[remaining], [key.take(remaining) for key in keys], limit * 8
         return is_matched
 
     def iterate_matches(
-        self, key_names: tuple[str, ...], keys: Sequence[pa.Array], states: Mask
+        self,
+        key_names: tuple[str, ...],
+        keys: Sequence[pa.Array],
+        states: Mask,
+        max_pair_count: int = NO_LIMIT,
     ) -> Iterator[tuple[Indexes, Indexes]]:
-        """Yield the result of `probe` in one or more batches of bounded size. No key's rows are split."""
-        is_decided = np.zeros(len(keys[0]), np.bool_)
-        for rows, slots, is_complete in self._probe_with_limits(key_names, keys, states, 8, is_decided):
-            yield rows[is_complete], slots[is_complete]
-
-    def _probe_with_limits(
-        self, key_names: tuple[str, ...], keys: Sequence[pa.Array], states: Mask, limit: int, is_decided: Mask
-    ) -> Iterator[tuple[Indexes, Indexes, Mask]]:
-        """Yield batches of up to `limit` pairs for each key, and whether those are all of that key's pairs.
-
-        The other keys follow again with a higher limit, unless the caller sets them in `is_decided`.
-        """
-        undecided = np.arange(len(is_decided))
-        while True:
-            batch_size = max(1, _MAX_BATCH_PAIR_COUNT // limit)
-            for start in range(0, max(len(undecided), 1), batch_size):
-                batch, batch_keys = (
-                    undecided[start : start + batch_size],
-                    [k.slice(start, batch_size) for k in keys],
-                )
-                rows, slots = self.find_candidates(key_names, batch_keys, states, limit)
-                is_complete = np.bincount(rows, minlength=len(batch)) < limit
-                is_decided[batch[is_complete]] = True
-                is_key_equal = self.verify_candidates(key_names, batch_keys, rows, slots)
-                rows, slots = rows[is_key_equal], slots[is_key_equal]
-                yield batch[rows], slots, is_complete[rows]
-            if len(remaining := np.flatnonzero(~is_decided[undecided])) == 0:
-                return
-            undecided, keys, limit = undecided[remaining], [key.take(remaining) for key in keys], limit * 8
+        return super().iterate_matches(key_names, keys, states, min(max_pair_count, _MAX_BATCH_PAIR_COUNT))
 
     def read_copies(self, slots: Indexes) -> pa.Table:
         """Return the rows in `slots`, and whether each exists before and after the step."""
@@ -222,15 +220,12 @@ class Relation(IndexedTable):
             self.remove(slots)
             (self.deleted, self.added), self.copy_slots = own_slots, NO_SLOTS
 
-    def read_delta(self) -> Delta | None:
+    def read_delta(self) -> "StepDelta | None":
         """Return the current step's changes, or None if it has none."""
-        if len(self.added) == 0 and len(self.deleted) == 0:
-            return None
-        deleted = self.read_rows([PARTITION_COLUMN, *self.key_names], self.deleted)
-        return Delta(deleted, self.read_rows(self.schema.names, self.added))
+        return StepDelta(self, self.deleted, self.added) if len(self.added) or len(self.deleted) else None
 
     def end_step(self) -> None:
-        self._last_insert = None
+        self.column_cache.clear()
         if len(self.added) == 0 and len(self.deleted) == 0:
             return
         self.states[self.added] = _OLD | _NEW
@@ -265,3 +260,32 @@ class Relation(IndexedTable):
             for slots in version.deleted:
                 self.states[slots] = _LIVE
         self._versions.append(_Version())
+
+
+class StepDelta(Delta):
+    """The changes of `relation` in the current step. Rows are read at their first use in it."""
+
+    def __init__(self, relation: Relation, deleted_slots: Indexes, added_slots: Indexes) -> None:
+        self.relation = relation
+        self.deleted_slots = deleted_slots
+        self.added_slots = added_slots
+
+    def __len__(self) -> int:
+        return len(self.deleted_slots) + len(self.added_slots)
+
+    @cached_property
+    def deleted(self) -> pa.Table:
+        return self.relation.read_rows([PARTITION_COLUMN, *self.relation.key_names], self.deleted_slots)
+
+    @cached_property
+    def inserted(self) -> pa.Table:
+        return self.relation.read_rows(self.relation.schema.names, self.added_slots)
+
+    def split(self, max_row_count: int) -> Iterator["StepDelta"]:
+        """Yield parts of up to `max_row_count` deleted rows and as many added ones."""
+        if (row_count := max(len(self.deleted_slots), len(self.added_slots))) <= max_row_count:
+            yield self
+            return
+        for start in range(0, row_count, max_row_count):
+            part = slice(start, start + max_row_count)
+            yield StepDelta(self.relation, self.deleted_slots[part], self.added_slots[part])

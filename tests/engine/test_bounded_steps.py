@@ -1,0 +1,79 @@
+"""A step holds a bounded number of rows at once, and its result does not depend on that bound."""
+
+import tracemalloc
+from random import Random
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from crossfeed.engine.dataflow import Dataflow
+from crossfeed.engine.local_steps import run_local_step
+from crossfeed.engine.step import Step
+from crossfeed.model.changes import Changes
+from crossfeed.model.partitions import ALL_PARTITIONS
+from crossfeed.planner.stability import ExpressionAnalyzer
+from tests.engine import local_cluster
+from tests.engine.joins.test_join_enumeration import build_sql, check_view
+from tests.engine.operators.test_operators import SEED_COUNT, check_through_faults, generate_views
+from tests.engine.random_view import RandomView
+from tests.planner.catalog import build_table, plan_sql
+
+
+@pytest.fixture(params=["stable", "lineage"])
+def stability(request, monkeypatch):
+    if request.param == "lineage":
+        monkeypatch.setattr(ExpressionAnalyzer, "is_stable", lambda *_: False)
+
+
+@pytest.mark.parametrize("seed", range(6 * SEED_COUNT))
+def test_random_view_is_exact_in_batches_of_a_few_rows(seed, stability, monkeypatch):
+    random = Random(f"bounded {seed}")
+    monkeypatch.setattr(local_cluster, "DEFAULT_MEMORY_LIMIT", random.choice([1000, 3000]))
+    view = RandomView(random, 0.4, generate_views(random) if seed % 2 else None, extra_value_count=2)
+    check_through_faults(view, random, 6)
+
+
+@pytest.mark.parametrize("seed", range(4 * SEED_COUNT))
+def test_chain_of_joins_is_exact_in_batches(seed, stability, monkeypatch):
+    random = Random(f"chain {seed}")
+    monkeypatch.setattr(local_cluster, "DEFAULT_MEMORY_LIMIT", 12_000)
+    check_view(build_sql(random.choices(["JOIN", "LEFT JOIN"], k=3), random), [1000] * 5, random)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT a.id, b.id AS other, a.v + b.v AS v FROM db.a LEFT JOIN db.b ON a.k = b.k",
+        "SELECT b.v, sum(a.v) AS total FROM db.a JOIN db.b ON a.k = b.k GROUP BY ALL",
+    ],
+    ids=["view", "aggregate"],
+)
+@pytest.mark.parametrize("row_counts", [(1000, 1000), (200_000, 5), (5, 200_000)], ids=str)
+def test_memory_does_not_follow_the_joined_rows(sql, row_counts):
+    def run_step(name, row_count, value):
+        rows = {
+            "id": np.arange(row_count),
+            "k": np.zeros(row_count, np.int64),
+            "v": np.full(row_count, value),
+        }
+        [mirror] = (item for item in plan.mirrors if item.table.name == name)
+        changes = {
+            (mirror.name, 0): Changes.from_rows(pa.table(rows).select(mirror.table.arrow_schema.names))
+        }
+        step = Step(10**6 * (value + 1), False, True, memory_limit=2 << 20)
+        run_local_step([dataflow], step, changes, write_delta=lambda _, delta: sizes.append(len(delta)))
+
+    tables = [build_table(f"db.{name}", "id BIGINT; k BIGINT; v BIGINT", 1000) for name in "ab"]
+    plan, sizes = plan_sql(sql, tables), []
+    dataflow = Dataflow([plan], [ALL_PARTITIONS], 0)
+    (large_count, large), (small_count, small) = sorted(zip(row_counts, "ab", strict=True), reverse=True)
+    run_step(large, large_count, 0)
+    run_step(small, small_count, 1)
+    tracemalloc.start()
+    try:
+        run_step(small, small_count, 2)
+        peak_size = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert max(sizes) < 20_000 and peak_size < 4 << 20  # The slots alone of 2M changed tuples take 32 MB.
