@@ -150,5 +150,5 @@ def test_values_of_failed_inserts_count_as_garbage():
     live_sizes = []
     for item in (table, control):
         item.insert(rows[1:2], 1)
-        live_sizes.append([getattr(column, "_live_size", None) for column in item._columns.values()])
+        live_sizes.append([getattr(column, "heap_size", None) for column in item._columns.values()])
     assert any(live_sizes[1]) and live_sizes[0] == live_sizes[1]
