@@ -1,4 +1,4 @@
-"""Evaluation of a plan's scalar expressions in DuckDB."""
+"""Evaluation of a plan's scalar expressions, with DuckDB's results."""
 
 import re
 from collections.abc import Callable, Collection, Mapping, Sequence
@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import Indexes, Mask, get_array, get_arrays, get_validity
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
+from crossfeed.engine.array_expressions import ArrayExpression, UnsupportedError
 from crossfeed.model.errors import DataError
 from crossfeed.model.plan import Expression, InputColumn, Output
 from crossfeed.model.predicates import (
@@ -49,6 +50,7 @@ class ExpressionEvaluator:
 
     def __init__(self) -> None:
         self._macro_names: dict[tuple[Expression, tuple[str, ...]], str] = {}
+        self._array_expressions: dict[tuple[str, tuple[pa.DataType, ...]], ArrayExpression | None] = {}
         self._constants: dict[Expression, pa.Scalar] = {}
 
     @cached_property
@@ -203,6 +205,27 @@ class ExpressionEvaluator:
         return self._constants[expression]
 
     def _run_query(
+        self, expressions: Sequence[Expression], columns: dict[InputColumn, pa.Array], row_count: int
+    ) -> list[pa.Array]:
+        arrays = [self._evaluate_arrays(item, [columns[a] for a in item.arguments], row_count) for item in expressions]
+        remaining = [item for item, array in zip(expressions, arrays, strict=True) if array is None]
+        queried = iter(self._query_database(remaining, columns, row_count) if remaining else ())
+        return [next(queried) if array is None else array for array in arrays]
+
+    def _evaluate_arrays(self, expression: Expression, arguments: Sequence[pa.Array], row_count: int) -> pa.Array | None:
+        """Return None if `expression` needs DuckDB for these `arguments`."""
+        key = expression.sql, tuple(array.type for array in arguments)
+        with suppress(UnsupportedError):
+            if arguments and key not in self._array_expressions:
+                self._array_expressions[key] = None
+                table = pa.table(arguments, [f"a{index}" for index in range(len(arguments))])
+                types = list(map(str, self._connection.from_arrow(table).types))
+                self._array_expressions[key] = ArrayExpression(expression.sql, types, self._connection)
+            if compiled := self._array_expressions.get(key):
+                return compiled.evaluate(arguments, row_count)
+        return None
+
+    def _query_database(
         self, expressions: Sequence[Expression], columns: dict[InputColumn, pa.Array], row_count: int
     ) -> list[pa.Array]:
         names = {argument: f"argument{index}" for index, argument in enumerate(columns)}

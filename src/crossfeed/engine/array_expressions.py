@@ -1,0 +1,285 @@
+"""Evaluates simple expressions with NumPy. A DuckDB query costs about 1 ms even for one row.
+
+The input is DuckDB's bound tree, so types and implicit casts are DuckDB's own. Integers, the digits of decimals,
+dates and times are all int64. Every operand is evaluated for every row, and wherever DuckDB might fail, round
+or treat a value specially, `UnsupportedError` leaves the whole expression to DuckDB. So a result from here is
+always DuckDB's, and nothing fails here.
+"""
+
+import functools
+import json
+import operator
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from crossfeed.columnar.arrays import build_array, get_validity, get_values
+from crossfeed.model.types import get_arrow_type
+
+_Node = dict[str, Any]
+
+_INTEGER_BIT_COUNTS = {"TINYINT": 8, "SMALLINT": 16, "INTEGER": 32, "BIGINT": 64, "HUGEINT": 64}
+_MAX_INT64, _MAX_EXACT_DOUBLE = 2**63 - 1, 2**53
+_MICROSECONDS_PER_UNIT = {"DATE": 86_400_000_000, "TIMESTAMP": 1, "TIMESTAMP WITH TIME ZONE": 1}
+_MAX_MICROSECONDS = 10**16  # From 1653 to 2286, in which all calendars agree and no value is infinite.
+_TRUNCATION_UNITS = {"year": "Y", "month": "M", "day": "D", "hour": "h", "minute": "m"}
+_COMPARISONS = {
+    "COMPARE_EQUAL": (operator.eq, pc.equal),
+    "COMPARE_NOTEQUAL": (operator.ne, pc.not_equal),
+    "COMPARE_LESSTHAN": (operator.lt, pc.less),
+    "COMPARE_LESSTHANOREQUALTO": (operator.le, pc.less_equal),
+    "COMPARE_GREATERTHAN": (operator.gt, pc.greater),
+    "COMPARE_GREATERTHANOREQUALTO": (operator.ge, pc.greater_equal),
+}
+_ARITHMETIC = {"+": operator.add, "-": operator.sub, "*": operator.mul, "/": operator.truediv}
+_MAX_LIST_LENGTH = 16
+
+
+class UnsupportedError(Exception):
+    """The expression, or one of its values, needs DuckDB."""
+
+
+class _Type(NamedTuple):
+    """An integer or a decimal has a `limit`, the largest magnitude of its digits that fits it and an int64."""
+
+    name: str
+    scale: int = 0
+    limit: int = 0
+
+
+class _Value(NamedTuple):
+    """Each field is an array or a scalar. `data` is in Arrow for text, and else in NumPy and finite."""
+
+    type: _Type
+    data: Any
+    validity: Any = np.True_
+
+
+_BOOLEAN, _DOUBLE, _TEXT = _Type("BOOLEAN"), _Type("DOUBLE"), _Type("VARCHAR")
+
+
+def _require(condition: object) -> None:
+    if not condition:
+        raise UnsupportedError
+
+
+def _get_type(node: _Node) -> _Type:
+    description = node["value"]["type"] if "value" in node else node.get("return_type", {"id": "BOOLEAN"})
+    name, details = description["id"], description.get("type_info")
+    if name == "DECIMAL":
+        width, scale = details["width"], details["scale"]
+        return _Type(f"DECIMAL({width},{scale})", scale, min(10**width - 1, _MAX_INT64))
+    _require(not details)  # A collation, or an alias such as JSON.
+    if name in _INTEGER_BIT_COUNTS:
+        return _Type(name, 0, 2 ** (_INTEGER_BIT_COUNTS[name] - 1) - 1)
+    _require(name in ("BOOLEAN", "DOUBLE", "VARCHAR", "NULL", *_MICROSECONDS_PER_UNIT))
+    return _Type(name)
+
+
+def _get_magnitude(value: _Value) -> int:
+    return max(-int(np.min(value.data)), int(np.max(value.data)))
+
+
+def _create_null(sql_type: _Type) -> _Value:
+    zeros = {_TEXT: pa.scalar("", pa.large_string()), _BOOLEAN: np.False_, _DOUBLE: np.float64(0)}
+    return _Value(sql_type, zeros.get(sql_type, np.int64(0)), np.False_)
+
+
+def _read_array(array: pa.Array, sql_type: _Type) -> _Value:
+    validity = get_validity(array) if array.null_count else np.True_
+    if sql_type == _TEXT:
+        return _Value(sql_type, array.cast(pa.large_string()), validity)
+    data = get_values(array)
+    if data.itemsize == 16:
+        data, high = data.view(np.int64).reshape(-1, 2).T
+        _require(((high == data >> 63) | ~validity).all())
+    elif sql_type != _BOOLEAN:
+        data = data.view("f8") if sql_type == _DOUBLE else data.view(f"i{data.itemsize}").astype(np.int64, copy=False)
+    data = np.where(validity, data, _create_null(sql_type).data) if array.null_count else data
+    _require(sql_type != _DOUBLE or np.isfinite(data).all())
+    return _Value(sql_type, data, validity)
+
+
+def _build_array(value: _Value, row_count: int) -> pa.Array:
+    validity = None if np.all(value.validity) else np.broadcast_to(value.validity, row_count)
+    if value.type == _TEXT:
+        texts = pa.repeat(value.data, row_count) if isinstance(value.data, pa.Scalar) else value.data
+        return texts if validity is None else pc.if_else(np.ascontiguousarray(validity), texts, None)
+    _require(value.type.name not in ("HUGEINT", "NULL"))
+    arrow_type, data = get_arrow_type(value.type.name), np.broadcast_to(value.data, row_count)
+    if pa.types.is_decimal(arrow_type):
+        data = np.column_stack([data, data >> 63])
+    elif value.type not in (_BOOLEAN, _DOUBLE):
+        data = data.astype(f"i{arrow_type.bit_width // 8}", copy=False)
+    return build_array(arrow_type, [np.ascontiguousarray(data)], validity)
+
+
+def _cast_value(value: _Value, target: _Type) -> _Value:
+    source, data = value.type, value.data
+    if source.name == "NULL":
+        return _create_null(target)
+    if source == target:
+        return value
+    if source.limit and target.limit and target.scale >= source.scale:
+        factor = 10 ** (target.scale - source.scale)
+        _require(max(_get_magnitude(value), 1) * factor <= target.limit)
+        data = data * factor if factor > 1 else data
+    elif source.limit and target == _DOUBLE:
+        _require(_get_magnitude(value) < _MAX_EXACT_DOUBLE and 10**source.scale < _MAX_EXACT_DOUBLE)
+        data = data / 10.0**source.scale
+    elif source.name in _INTEGER_BIT_COUNTS and target == _TEXT:
+        data = (pa.array(data) if np.ndim(data) else pa.scalar(data)).cast(pa.large_string())
+    else:
+        _require({source.name, target.name} <= _MICROSECONDS_PER_UNIT.keys())
+        _require(_get_magnitude(value) * _MICROSECONDS_PER_UNIT[source.name] < _MAX_MICROSECONDS)
+        data = data * _MICROSECONDS_PER_UNIT[source.name] // _MICROSECONDS_PER_UNIT[target.name]
+    return _Value(target, data, value.validity)
+
+
+def _compare_values(kind: str, left: _Value, right: _Value) -> _Value:
+    _require(left.type == right.type)
+    if left.type != _TEXT:
+        data = _COMPARISONS[kind][0](left.data, right.data)
+    elif isinstance(result := _COMPARISONS[kind][1](left.data, right.data), pa.Scalar):
+        data = np.bool_(result.as_py())
+    else:
+        data = get_values(result)
+    return _Value(_BOOLEAN, data, left.validity & right.validity)
+
+
+def _negate_condition(value: _Value) -> _Value:
+    return value._replace(data=~value.data)
+
+
+def _disjoin_conditions(values: Sequence[_Value]) -> _Value:
+    is_true = functools.reduce(operator.or_, (item.data & item.validity for item in values))
+    return _Value(_BOOLEAN, is_true, is_true | functools.reduce(operator.and_, (item.validity for item in values)))
+
+
+def _choose_values(is_first: Any, first: _Value, second: _Value) -> _Value:
+    _require(first.type == second.type)
+    if np.all(is_first) or not np.any(is_first):
+        return first if np.all(is_first) else second
+    data = (pc.if_else if first.type == _TEXT else np.where)(is_first, first.data, second.data)
+    return _Value(first.type, data, (is_first & first.validity) | (~is_first & second.validity))
+
+
+def _compute_arithmetic(name: str, result_type: _Type, left: _Value, right: _Value) -> _Value:
+    validity = left.validity & right.validity
+    if result_type == left.type == right.type == _DOUBLE:
+        with np.errstate(all="ignore"):
+            data = np.where(validity, _ARITHMETIC[name](left.data, right.data), 0.0)
+        _require(np.isfinite(data).all())
+        return _Value(result_type, data, validity)
+    _require(result_type.limit and left.type.limit and right.type.limit and name != "/")
+    magnitudes, scales = (_get_magnitude(left), _get_magnitude(right)), (left.type.scale, right.type.scale)
+    if name == "*":
+        _require(sum(scales) == result_type.scale and magnitudes[0] * magnitudes[1] <= result_type.limit)
+    else:
+        _require({*scales} == {result_type.scale} and sum(magnitudes) <= result_type.limit)
+    return _Value(result_type, _ARITHMETIC[name](left.data, right.data), validity)
+
+
+def _truncate_times(result_type: _Type, part: _Value, times: _Value) -> _Value:
+    _require(isinstance(part.data, pa.Scalar) and part.data.as_py() in _TRUNCATION_UNITS)
+    _require(times.type == result_type and _MICROSECONDS_PER_UNIT.get(times.type.name) == 1)
+    _require(_get_magnitude(times) < _MAX_MICROSECONDS)
+    truncated = np.asarray(times.data).view("M8[us]").astype(f"M8[{_TRUNCATION_UNITS[part.data.as_py()]}]")
+    return times._replace(data=truncated.astype("M8[us]").view(np.int64))
+
+
+def _select_function(node: _Node, result_type: _Type) -> Callable[..., _Value]:
+    """Return the function that maps the values of the children of `node` to its own."""
+    kind, path, child_count = node["type"], node.get("qname", {}).get("path", [""]), len(node.get("children", ()))
+    if kind in _COMPARISONS:
+        return functools.partial(_compare_values, kind)
+    if path[:-1] == ["system", "main"] and child_count == 2:
+        if path[-1] in _ARITHMETIC:
+            return functools.partial(_compute_arithmetic, path[-1], result_type)
+        if path[-1] == "date_trunc":
+            return functools.partial(_truncate_times, result_type)
+
+    def find_in_list(value: _Value, *items: _Value) -> _Value:
+        return _disjoin_conditions([_compare_values("COMPARE_EQUAL", value, item) for item in items])
+
+    functions: dict[str, Callable[..., _Value]] = {
+        "OPERATOR_CAST": lambda value: _cast_value(value, result_type),
+        "OPERATOR_NOT": _negate_condition,
+        "OPERATOR_IS_NULL": lambda value: _Value(_BOOLEAN, ~value.validity),
+        "OPERATOR_IS_NOT_NULL": lambda value: _Value(_BOOLEAN, value.validity),
+        "OPERATOR_COALESCE": lambda *values: functools.reduce(lambda a, b: _choose_values(a.validity, a, b), values),
+        "CONJUNCTION_OR": lambda *values: _disjoin_conditions(values),
+        "CONJUNCTION_AND": lambda *values: _negate_condition(_disjoin_conditions([*map(_negate_condition, values)])),
+        "COMPARE_IN": find_in_list,
+        "COMPARE_NOT_IN": lambda *values: _negate_condition(find_in_list(*values)),
+    }
+    _require(kind in functions and child_count <= _MAX_LIST_LENGTH)
+    return functions[kind]
+
+
+class ArrayExpression:
+    """`sql` over arguments `a{i}` of the SQL `types`. The constructor raises `UnsupportedError` too."""
+
+    def __init__(self, sql: str, types: Sequence[str], connection: duckdb.DuckDBPyConnection) -> None:
+        self._connection = connection
+        self._argument_types: dict[int, _Type] = {}
+        arguments = ", ".join(f"CAST(NULL AS {name}) AS a{index}" for index, name in enumerate(types))
+        query = f"SELECT ({sql}) FROM (SELECT {arguments})"
+        try:
+            [(text,)] = connection.execute("SELECT json_serialize_plan(?, optimize := false)", [query]).fetchall()
+            [plan] = json.loads(text)["plans"]
+            # Any other shape of plan could number the arguments differently.
+            [[source]] = (child["children"] for child in plan["children"])
+            _require(source["type"] == "LOGICAL_DUMMY_SCAN")
+            self._evaluate = self._compile_node(plan["expressions"][0])
+        except (duckdb.Error, KeyError, ValueError, RecursionError):
+            raise UnsupportedError from None
+
+    def evaluate(self, arguments: Sequence[pa.Array], row_count: int) -> pa.Array:
+        _require(row_count)
+        values = {index: _read_array(arguments[index], item) for index, item in self._argument_types.items()}
+        return _build_array(self._evaluate(values), row_count)
+
+    def _compile_node(self, node: _Node) -> Callable[[dict[int, _Value]], _Value]:
+        result_type = _get_type(node)
+        if node["type"] == "BOUND_REF":
+            self._argument_types[node["index"]] = result_type
+            return operator.itemgetter(node["index"])
+        if constant := self._read_constant(node, result_type):
+            return lambda _: constant
+        if node["type"] == "CASE_EXPR":
+            checks = [[self._compile_node(c[n]) for n in ("when_expr", "then_expr")] for c in node["case_checks"]]
+            default = self._compile_node(node["else_expr"])
+
+            def evaluate_case(arguments: dict[int, _Value]) -> _Value:
+                result = default(arguments)
+                for condition, value in ((when(arguments), then(arguments)) for when, then in reversed(checks)):
+                    result = _choose_values(condition.data & condition.validity, value, result)
+                return result
+
+            return evaluate_case
+        function, children = _select_function(node, result_type), list(map(self._compile_node, node["children"]))
+        return lambda arguments: function(*(child(arguments) for child in children))
+
+    def _read_constant(self, node: _Node, sql_type: _Type) -> _Value | None:
+        if node["type"] == "OPERATOR_CAST" and sql_type.name in _MICROSECONDS_PER_UNIT:
+            if not isinstance(text := node["children"][0].get("value", {}).get("value"), str):
+                return None
+            table = self._connection.sql(f"SELECT CAST(? AS {sql_type.name})", params=[text]).to_arrow_table()
+            return _Value(sql_type, _read_array(table[0].chunk(0), sql_type).data[0])
+        if node["type"] != "VALUE_CONSTANT":
+            return None
+        if node["value"]["is_null"]:
+            return _create_null(sql_type)
+        value = node["value"]["value"]
+        if sql_type == _TEXT:
+            _require(isinstance(value, str))
+            return _Value(sql_type, pa.scalar(value, pa.large_string()))
+        if sql_type == _BOOLEAN:
+            return _Value(sql_type, np.bool_(value))
+        _require(sql_type.limit and isinstance(value, int))
+        return _Value(sql_type, np.int64(value))

@@ -1,0 +1,96 @@
+"""Random expressions over random and extreme values give the same bits in NumPy as in DuckDB."""
+
+from datetime import UTC, date, datetime
+from decimal import Decimal
+from random import Random
+
+import pyarrow as pa
+import pytest
+
+from crossfeed.columnar.arrays import compare_arrays
+from crossfeed.engine.array_expressions import ArrayExpression, UnsupportedError
+from crossfeed.model.private_database import open_private_database
+from crossfeed.model.types import get_arrow_type
+from tests.engine.operators.test_operators import SEED_COUNT
+
+TIMES = [datetime(1969, 12, 31, 23, 59, 59, 999999), datetime(2024, 2, 29), datetime(2024, 12, 31, 23, 30)]
+# By type: ordinary values, and extreme ones.
+VALUES = {
+    "TINYINT": ([0, 1, -7, 11], [127, -128]),
+    "INTEGER": ([0, 1, -7, 1000], [2**31 - 1, -(2**31)]),
+    "BIGINT": ([0, 2, -3, 10**6], [2**63 - 1, -(2**63), 2**53 + 1, 2**32]),
+    "DECIMAL(4,1)": (["0", "0.1", "-2.5", "7"], ["999.9", "-999.9"]),
+    "DECIMAL(12,2)": (["0", "1.15", "-0.07", "12345.67"], ["9999999999.99"]),
+    "DECIMAL(38,3)": (["0", "0.285", "-1", "98765432.101"], ["1e20", "-9223372036854775.808", "9007199254740.991"]),
+    "DOUBLE": ([0.0, -0.0, 0.1, -2.5, 1e-7], [float("nan"), float("inf"), 1e308, 5e-324]),
+    "BOOLEAN": ([True, False], [True]),
+    "VARCHAR": (["", "a", "A", "é", "ab"], ["a\0", "\U0001f600"]),
+    "DATE": ([item.date() for item in TIMES], [date(1, 1, 1), date(1582, 10, 10), 2**31 - 1]),
+    "TIMESTAMP": (TIMES, [datetime(1, 1, 1, 1), 2**63 - 1]),
+    "TIMESTAMP WITH TIME ZONE": ([item.replace(tzinfo=UTC) for item in TIMES], [2**63 - 1, -(2**63) + 1]),
+}
+LEAVES = {
+    "number": [*(f"a{index}" for index in range(7))] * 2 + ["0", "3", "-1", "1.5", "0.07", "NULL", "100000"],
+    "condition": ["a7", "a7", "true", "NULL::BOOLEAN"],
+    "text": ["a8", "a8", "'a'", "'é'", "''"],
+    "time": ["a9", "a10", "a11", "DATE '2024-02-29'", "TIMESTAMPTZ '2024-12-31 23:00:00-01'"],
+}
+NUMBER_TYPES = ["TINYINT", "BIGINT", "HUGEINT", "DOUBLE", "DECIMAL(6,2)", "DECIMAL(38,4)", "DECIMAL(38,0)"]
+TEMPLATES = {
+    "number": [*(f"{{number}} {sign} {{number}}" for sign in "+-**/"), *(f"{{number}}::{t}" for t in NUMBER_TYPES)],
+    "condition": [
+        *(f"{{{kind}}} {sign} {{{kind}}}" for kind in LEAVES for sign in ("=", "<>", "<", "<=", ">", ">=")),
+        *(f"{{{kind}}} {test}" for kind in LEAVES for test in ("IS NULL", "IS NOT NULL")),
+        *(f"{{{kind}}} {test} ({{{kind}}}, {{{kind}}})" for kind in LEAVES for test in ("IN", "NOT IN")),
+        *["{condition} AND {condition}", "{condition} OR {condition}", "NOT {condition}"] * 5,
+        *("{number} BETWEEN {number} AND {number}", "{condition} IS NOT TRUE", "{text} COLLATE nocase = 'a'"),
+    ],
+    "text": ["{number}::VARCHAR", "{number}::HUGEINT::VARCHAR"],
+    "time": [
+        *("{time}::DATE", "{time}::TIMESTAMP", "{time}::TIMESTAMPTZ"),
+        *(f"date_trunc('{part}', {{time}})" for part in ("year", "month", "day", "hour", "minute", "week")),
+    ],
+}
+
+
+class Operands(dict):
+    """Gives each placeholder of a template its own random expression."""
+
+    def __init__(self, random, depth):
+        self._random, self._depth = random, depth
+
+    def __missing__(self, kind):
+        if self._depth == 0 or self._random.random() < 0.2:
+            return f"({self._random.choice(LEAVES[kind])})"
+        value = f"{{{kind}}}"
+        choices = [
+            f"coalesce({value}, {value})",
+            f"CASE WHEN {{condition}} THEN {value} END",
+            f"CASE WHEN {{condition}} THEN {value} WHEN {{condition}} THEN {value} ELSE {value} END",
+        ]
+        template = self._random.choice(TEMPLATES[kind] if self._random.random() < 0.75 else choices)
+        return f"({template.format_map(Operands(self._random, self._depth - 1))})"
+
+
+def create_column(random, sql_type):
+    ordinary, extreme = VALUES[sql_type]
+    choices = ordinary + [None] * random.randint(0, 1) + random.sample(extreme, random.random() < 0.15)
+    values = [Decimal(v) if v and "DECIMAL" in sql_type else v for v in random.choices(choices, k=24)]
+    return pa.array(values, get_arrow_type(sql_type)).slice(3)
+
+
+@pytest.mark.parametrize("seed", range(4 * SEED_COUNT))
+def test_result_equals_that_of_duckdb(seed):
+    random, database, supported_count = Random(seed), open_private_database(arrow_large_buffer_size=True), 0
+    for _ in range(300):
+        sql = Operands(random, random.randint(1, 3))[random.choice([*LEAVES, "number", "condition"])]
+        columns = [create_column(random, sql_type) for sql_type in VALUES]
+        try:
+            actual = ArrayExpression(sql, list(VALUES), database).evaluate(columns, len(columns[0]))
+        except UnsupportedError:
+            continue
+        rows = database.from_arrow(pa.table(columns, [f"a{index}" for index in range(len(columns))]))
+        expected = rows.project(sql).to_arrow_table()[0].combine_chunks()
+        assert actual.type == expected.type and compare_arrays(actual, expected).all(), (sql, actual, expected)
+        supported_count += 1
+    assert supported_count > 150
