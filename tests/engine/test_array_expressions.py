@@ -21,7 +21,10 @@ VALUES = {
     "BIGINT": ([0, 2, -3, 10**6], [2**63 - 1, -(2**63), 2**53 + 1, 2**32]),
     "DECIMAL(4,1)": (["0", "0.1", "-2.5", "7"], ["999.9", "-999.9"]),
     "DECIMAL(12,2)": (["0", "1.15", "-0.07", "12345.67"], ["9999999999.99"]),
-    "DECIMAL(38,3)": (["0", "0.285", "-1", "98765432.101"], ["1e20", "-9223372036854775.808", "9007199254740.991"]),
+    "DECIMAL(38,3)": (
+        ["0", "0.285", "-1", "98765432.101"],
+        ["1e20", "-9223372036854775.808", "9007199254740.991"],
+    ),
     "DOUBLE": ([0.0, -0.0, 0.1, -2.5, 1e-7], [float("nan"), float("inf"), 1e308, 5e-324]),
     "BOOLEAN": ([True, False], [True]),
     "VARCHAR": (["", "a", "A", "é", "ab"], ["a\0", "\U0001f600"]),
@@ -37,7 +40,10 @@ LEAVES = {
 }
 NUMBER_TYPES = ["TINYINT", "BIGINT", "HUGEINT", "DOUBLE", "DECIMAL(6,2)", "DECIMAL(38,4)", "DECIMAL(38,0)"]
 TEMPLATES = {
-    "number": [*(f"{{number}} {sign} {{number}}" for sign in "+-**/"), *(f"{{number}}::{t}" for t in NUMBER_TYPES)],
+    "number": [
+        *(f"{{number}} {sign} {{number}}" for sign in "+-**/"),
+        *(f"{{number}}::{t}" for t in NUMBER_TYPES),
+    ],
     "condition": [
         *(f"{{{kind}}} {sign} {{{kind}}}" for kind in LEAVES for sign in ("=", "<>", "<", "<=", ">", ">=")),
         *(f"{{{kind}}} {test}" for kind in LEAVES for test in ("IS NULL", "IS NOT NULL")),
@@ -91,6 +97,10 @@ def test_result_equals_that_of_duckdb(seed):
             continue
         rows = database.from_arrow(pa.table(columns, [f"a{index}" for index in range(len(columns))]))
         expected = rows.project(sql).to_arrow_table()[0].combine_chunks()
-        assert actual.type == expected.type and compare_arrays(actual, expected).all(), (sql, actual, expected)
+        assert actual.type == expected.type and compare_arrays(actual, expected).all(), (
+            sql,
+            actual,
+            expected,
+        )
         supported_count += 1
     assert supported_count > 150

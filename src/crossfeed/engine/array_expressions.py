@@ -1,9 +1,9 @@
 """Evaluates simple expressions with NumPy. A DuckDB query costs about 1 ms even for one row.
 
-The input is DuckDB's bound tree, so types and implicit casts are DuckDB's own. Integers, the digits of decimals,
-dates and times are all int64. Every operand is evaluated for every row, and wherever DuckDB might fail, round
-or treat a value specially, `UnsupportedError` leaves the whole expression to DuckDB. So a result from here is
-always DuckDB's, and nothing fails here.
+The input is DuckDB's bound tree, so types and implicit casts are DuckDB's own. Integers, the digits of
+decimals, dates and times are all int64. Every operand is evaluated for every row, and wherever DuckDB might
+fail, round or treat a value specially, `UnsupportedError` leaves the whole expression to DuckDB. So a result
+from here is always DuckDB's, and nothing fails here.
 """
 
 import functools
@@ -44,7 +44,7 @@ class UnsupportedError(Exception):
 
 
 class _Type(NamedTuple):
-    """An integer or a decimal has a `limit`, the largest magnitude of its digits that fits it and an int64."""
+    """An integer or a decimal has a `limit`: the largest magnitude that fits both it and an int64."""
 
     name: str
     scale: int = 0
@@ -98,7 +98,11 @@ def _read_array(array: pa.Array, sql_type: _Type) -> _Value:
         data, high = data.view(np.int64).reshape(-1, 2).T
         _require(((high == data >> 63) | ~validity).all())
     elif sql_type != _BOOLEAN:
-        data = data.view("f8") if sql_type == _DOUBLE else data.view(f"i{data.itemsize}").astype(np.int64, copy=False)
+        data = (
+            data.view("f8")
+            if sql_type == _DOUBLE
+            else data.view(f"i{data.itemsize}").astype(np.int64, copy=False)
+        )
     data = np.where(validity, data, _create_null(sql_type).data) if array.null_count else data
     _require(sql_type != _DOUBLE or np.isfinite(data).all())
     return _Value(sql_type, data, validity)
@@ -151,13 +155,19 @@ def _compare_values(kind: str, left: _Value, right: _Value) -> _Value:
     return _Value(_BOOLEAN, data, left.validity & right.validity)
 
 
+def _test_validity(value: _Value, expected: bool) -> _Value:
+    return _Value(_BOOLEAN, value.validity == expected)
+
+
 def _negate_condition(value: _Value) -> _Value:
     return value._replace(data=~value.data)
 
 
 def _disjoin_conditions(values: Sequence[_Value]) -> _Value:
     is_true = functools.reduce(operator.or_, (item.data & item.validity for item in values))
-    return _Value(_BOOLEAN, is_true, is_true | functools.reduce(operator.and_, (item.validity for item in values)))
+    return _Value(
+        _BOOLEAN, is_true, is_true | functools.reduce(operator.and_, (item.validity for item in values))
+    )
 
 
 def _choose_values(is_first: Any, first: _Value, second: _Value) -> _Value:
@@ -194,7 +204,11 @@ def _truncate_times(result_type: _Type, part: _Value, times: _Value) -> _Value:
 
 def _select_function(node: _Node, result_type: _Type) -> Callable[..., _Value]:
     """Return the function that maps the values of the children of `node` to its own."""
-    kind, path, child_count = node["type"], node.get("qname", {}).get("path", [""]), len(node.get("children", ()))
+    kind, path, child_count = (
+        node["type"],
+        node.get("qname", {}).get("path", [""]),
+        len(node.get("children", ())),
+    )
     if kind in _COMPARISONS:
         return functools.partial(_compare_values, kind)
     if path[:-1] == ["system", "main"] and child_count == 2:
@@ -207,13 +221,17 @@ def _select_function(node: _Node, result_type: _Type) -> Callable[..., _Value]:
         return _disjoin_conditions([_compare_values("COMPARE_EQUAL", value, item) for item in items])
 
     functions: dict[str, Callable[..., _Value]] = {
-        "OPERATOR_CAST": lambda value: _cast_value(value, result_type),
+        "OPERATOR_CAST": functools.partial(_cast_value, target=result_type),
         "OPERATOR_NOT": _negate_condition,
-        "OPERATOR_IS_NULL": lambda value: _Value(_BOOLEAN, ~value.validity),
-        "OPERATOR_IS_NOT_NULL": lambda value: _Value(_BOOLEAN, value.validity),
-        "OPERATOR_COALESCE": lambda *values: functools.reduce(lambda a, b: _choose_values(a.validity, a, b), values),
+        "OPERATOR_IS_NULL": functools.partial(_test_validity, expected=False),
+        "OPERATOR_IS_NOT_NULL": functools.partial(_test_validity, expected=True),
+        "OPERATOR_COALESCE": lambda *values: functools.reduce(
+            lambda a, b: _choose_values(a.validity, a, b), values
+        ),
         "CONJUNCTION_OR": lambda *values: _disjoin_conditions(values),
-        "CONJUNCTION_AND": lambda *values: _negate_condition(_disjoin_conditions([*map(_negate_condition, values)])),
+        "CONJUNCTION_AND": lambda *values: _negate_condition(
+            _disjoin_conditions([*map(_negate_condition, values)])
+        ),
         "COMPARE_IN": find_in_list,
         "COMPARE_NOT_IN": lambda *values: _negate_condition(find_in_list(*values)),
     }
@@ -230,7 +248,9 @@ class ArrayExpression:
         arguments = ", ".join(f"CAST(NULL AS {name}) AS a{index}" for index, name in enumerate(types))
         query = f"SELECT ({sql}) FROM (SELECT {arguments})"
         try:
-            [(text,)] = connection.execute("SELECT json_serialize_plan(?, optimize := false)", [query]).fetchall()
+            [(text,)] = connection.execute(
+                "SELECT json_serialize_plan(?, optimize := false)", [query]
+            ).fetchall()
             [plan] = json.loads(text)["plans"]
             # Any other shape of plan could number the arguments differently.
             [[source]] = (child["children"] for child in plan["children"])
@@ -252,17 +272,24 @@ class ArrayExpression:
         if constant := self._read_constant(node, result_type):
             return lambda _: constant
         if node["type"] == "CASE_EXPR":
-            checks = [[self._compile_node(c[n]) for n in ("when_expr", "then_expr")] for c in node["case_checks"]]
+            checks = [
+                [self._compile_node(c[n]) for n in ("when_expr", "then_expr")] for c in node["case_checks"]
+            ]
             default = self._compile_node(node["else_expr"])
 
             def evaluate_case(arguments: dict[int, _Value]) -> _Value:
                 result = default(arguments)
-                for condition, value in ((when(arguments), then(arguments)) for when, then in reversed(checks)):
+                for condition, value in (
+                    (when(arguments), then(arguments)) for when, then in reversed(checks)
+                ):
                     result = _choose_values(condition.data & condition.validity, value, result)
                 return result
 
             return evaluate_case
-        function, children = _select_function(node, result_type), list(map(self._compile_node, node["children"]))
+        function, children = (
+            _select_function(node, result_type),
+            list(map(self._compile_node, node["children"])),
+        )
         return lambda arguments: function(*(child(arguments) for child in children))
 
     def _read_constant(self, node: _Node, sql_type: _Type) -> _Value | None:

@@ -207,12 +207,17 @@ class ExpressionEvaluator:
     def _run_query(
         self, expressions: Sequence[Expression], columns: dict[InputColumn, pa.Array], row_count: int
     ) -> list[pa.Array]:
-        arrays = [self._evaluate_arrays(item, [columns[a] for a in item.arguments], row_count) for item in expressions]
+        arrays = [
+            self._evaluate_arrays(item, [columns[a] for a in item.arguments], row_count)
+            for item in expressions
+        ]
         remaining = [item for item, array in zip(expressions, arrays, strict=True) if array is None]
         queried = iter(self._query_database(remaining, columns, row_count) if remaining else ())
         return [next(queried) if array is None else array for array in arrays]
 
-    def _evaluate_arrays(self, expression: Expression, arguments: Sequence[pa.Array], row_count: int) -> pa.Array | None:
+    def _evaluate_arrays(
+        self, expression: Expression, arguments: Sequence[pa.Array], row_count: int
+    ) -> pa.Array | None:
         """Return None if `expression` needs DuckDB for these `arguments`."""
         key = expression.sql, tuple(array.type for array in arguments)
         with suppress(UnsupportedError):

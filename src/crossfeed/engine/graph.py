@@ -16,8 +16,8 @@ from crossfeed.engine.operators.stream import StreamOperator
 from crossfeed.engine.operators.top_rows import TopRowsOperator
 from crossfeed.engine.operators.union_all import UnionAllOperator
 from crossfeed.engine.operators.unnest import UnnestOperator
-from crossfeed.engine.operators.window import WindowOperator
 from crossfeed.engine.operators.view import ViewOperator
+from crossfeed.engine.operators.window import WindowOperator
 from crossfeed.engine.relations.binding import split_view
 from crossfeed.engine.relations.layout import get_flat_errors_name
 from crossfeed.model.operations import (
