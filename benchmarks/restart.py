@@ -36,9 +36,10 @@ from crossfeed.testbed.servers.process import GuardedProcess
 RANGE_COUNT, BATCH_ROW_COUNT, VERSION_COUNT, CHANGES_PER_VERSION = 8, 125_000, 360, 3125
 CONFIG = """
 storage.url = "data"
-sources.unused = {{ type = "delta", urls = ["unused"] }}
+sources.unused = { type = "delta", urls = ["unused"] }
 views.freight.sql = "FROM unused.orders"
-gateway = {{ threads = {cores}, memory_limit = "28GB", max_resident_bytes = "{resident}" }}
+[gateway]
+memory_limit = "28GB"
 """
 
 
@@ -63,9 +64,9 @@ def drop_cached_pages(path):
 
 
 @contextmanager
-def run_gateway(client, core_count):
+def run_gateway(client, core_count, python=sys.executable):
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:core_count]))
-    command = ["taskset", "-c", cores, sys.executable, "-m", "crossfeed", "node", "gateway"]
+    command = ["taskset", "-c", cores, python, "-m", "crossfeed", "node", "gateway"]
     command += [client.config_path, "--listen", f"127.0.0.1:{client.port}"]
     process = GuardedProcess(command, env=os.environ | {SECRET_VARIABLE: secrets.token_hex()})
     try:
@@ -87,41 +88,58 @@ def measure_start(title, client, process, expected_totals):
     print(f"{title}: exact totals after {time.monotonic() - started_at:.1f} s", flush=True)
 
 
-def main(rows: int = 50_000_000, ordered: bool = True, cores: int = 8, resident: str = "20GB"):
-    def commit_layers(manifest, layers):
-        for layer in layers:
-            manifest = manifest.append_layers(store, f"manifest-{manifest.head.sequence}", [layer])
-        record = ViewRecord("freight", 1, 1, build_view(), manifest.head.sequence, manifest.head)
-        OwnedRecord.acquire(storage.metadata, get_view_key(1), ViewRecord, lambda _: record)
-        return manifest
+class GeneratedView:
+    """A pipeline's storage in `directory`, with the layers of the view `freight`, and no process."""
 
-    def write_range(index):
-        partitions, step = split_partitions(RANGE_COUNT)[index], RANGE_COUNT * BATCH_ROW_COUNT
-        batches = (np.arange(i, min(i + step, rows), RANGE_COUNT) for i in range(index, rows, step))
-        return write_orders(store, partitions, f"range-{index}", batches, rows, ordered, False)
+    def __init__(self, directory, row_count, is_ordered, gateway_settings):
+        def write_range(index):
+            partitions, step = split_partitions(RANGE_COUNT)[index], RANGE_COUNT * BATCH_ROW_COUNT
+            batches = (
+                np.arange(i, min(i + step, row_count), RANGE_COUNT) for i in range(index, row_count, step)
+            )
+            return write_orders(store, partitions, f"range-{index}", batches, row_count, is_ordered, False)
 
-    def write_version(ids):
-        return write_orders(store, ALL_PARTITIONS, f"version-{ids[0]}", [ids], rows, ordered, True)
-
-    with tempfile.TemporaryDirectory() as directory_name:
-        (directory := Path(directory_name)).chmod(0o755)
-        client = Pipeline(directory / "crossfeed.toml")
-        client.config_path.write_text(CONFIG.format(cores=cores, resident=resident))
-        store = (storage := open_storage(load_config(client.config_path))).objects
+        directory.chmod(0o755)
+        self.row_count, self._is_ordered = row_count, is_ordered
+        self.client = Pipeline(directory / "crossfeed.toml")
+        self.client.config_path.write_text(CONFIG + gateway_settings)
+        self._storage = open_storage(load_config(self.client.config_path))
         catalog = Catalog((ViewDefinition("freight", 1, "", (), Plan((), ())),), 2)
-        OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, lambda _: catalog)
-        writer = LayerWriter(store, "dimensions", ALL_PARTITIONS)
+        OwnedRecord.acquire(self._storage.metadata, CATALOG_KEY, Catalog, lambda _: catalog)
+        writer = LayerWriter(store := self._storage.objects, "dimensions", ALL_PARTITIONS)
         for name, delta in (build_tiers(np.arange(CUSTOMER_COUNT), False) | build_rates(False)).items():
             writer.add_tables(name, PieceKind.INSERTED, delta.inserted)
         layers, totals = zip(*map_in_threads(write_range, range(RANGE_COUNT), count_cores()), strict=True)
-        manifest = commit_layers(Manifest(ManifestRef(), (), ()), [writer.finish(), *layers])
+        self.unchanged_total, self._manifest = sum(totals), Manifest(ManifestRef(), (), ())
+        self.commit_layers([writer.finish(), *layers])
+
+    def write_version(self, ids):
+        name = f"version-{secrets.token_hex(8)}"
+        store = self._storage.objects
+        return write_orders(store, ALL_PARTITIONS, name, [ids], self.row_count, self._is_ordered, True)
+
+    def commit_layers(self, layers):
+        """Return the version."""
+        for layer in layers:
+            name = f"manifest-{self._manifest.head.sequence}"
+            self._manifest = self._manifest.append_layers(self._storage.objects, name, [layer])
+        head = self._manifest.head
+        record = ViewRecord("freight", 1, 1, build_view(), head.sequence, head)
+        OwnedRecord.acquire(self._storage.metadata, get_view_key(1), ViewRecord, lambda _: record)
+        return head.sequence
+
+
+def main(rows: int = 50_000_000, ordered: bool = True, cores: int = 8, resident: str = "20GB"):
+    with tempfile.TemporaryDirectory() as directory_name:
+        settings = f'threads = {cores}\nmax_resident_bytes = "{resident}"'
+        view = GeneratedView(directory := Path(directory_name), rows, ordered, settings)
         changed_ids = np.random.permutation(np.arange(0, rows, rows // (VERSION_COUNT * CHANGES_PER_VERSION)))
         id_batches = np.array_split(changed_ids, VERSION_COUNT)
         for title in ("Load", "Restart"):
-            layers, new_totals = zip(*map(write_version, id_batches), strict=True)
-            manifest, id_batches = commit_layers(manifest, layers), [ids[::-1] for ids in id_batches]
-            with run_gateway(client, cores) as process:
-                measure_start(title, client, process, (rows, sum(totals) + sum(new_totals)))
+            layers, new_totals = zip(*map(view.write_version, id_batches), strict=True)
+            view.commit_layers(layers)
+            with run_gateway(view.client, cores) as process:
+                measure_start(title, view.client, process, (rows, view.unchanged_total + sum(new_totals)))
                 while not (descriptions := list(directory.glob("data/cache/*/checkpoints-*/*/checkpoint-*"))):
                     time.sleep(1)
                 print(f"{title}: {process.memory_info().rss / 1e9:.1f} GB afterwards")

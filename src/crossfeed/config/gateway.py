@@ -44,6 +44,7 @@ class GatewayConfig(Section):
         threads: The threads that one query may use. Defaults to the number of cores.
         memory_limit: For rows and queries together, as a size or as a share of the machine's memory.
         max_resident_bytes: Further rows are kept on disk. Defaults to half of `memory_limit`.
+        save_to_bucket: A cluster also saves large views in the object store, for nodes with an empty disk.
         max_concurrent_queries: Further queries of views wait in a queue. Defaults to twice the number of
             readers, and at least half of `threads`.
         queue_timeout_seconds: How long a query may wait in that queue, or a tenth of it during a lasting
@@ -65,6 +66,7 @@ class GatewayConfig(Section):
     threads: int | None = Field(default=None, ge=1)
     memory_limit: str = Field(default="60%", pattern=r"^\d+(\.\d+)? ?(%|[MGT]i?B)$")
     max_resident_bytes: ByteSize | None = None
+    save_to_bucket: bool = True
     max_connections: int = Field(default=500, ge=1)
     max_concurrent_queries: int | None = Field(default=None, ge=1)
     queue_timeout_seconds: float = Field(default=10.0, ge=0)

@@ -69,6 +69,9 @@ class NodeState:
     def has_maximum(self, field: ReaderField) -> bool:
         return bool(self.own[field] >= self.readers[:, field].max())
 
+    def count_running_queries(self) -> int:
+        return int(sum(self.readers[:, ReaderField.RUNNING_COUNT].tolist()))
+
     def write_queue(self, running: list[QueueEntry], waiting: list[QueueEntry]) -> None:
         if entries := (running + waiting)[:MAX_QUEUE_ENTRY_COUNT]:
             self._queues[self._reader_index, : len(entries)] = entries

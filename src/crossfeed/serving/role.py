@@ -173,7 +173,8 @@ def _open_store(
         **reader_options,
     )
     pool, row_bytes = ReaderPool(fork_server, settings), get_row_bytes(config, read_memory_limit(config))
-    return pool, ViewStore(cache_directory, row_bytes, pool.publisher.set_roots, checkpoint_name)
+    has_copies = config.save_to_bucket and node.config.metadata is not None
+    return pool, ViewStore(cache_directory, row_bytes, pool.publisher.set_roots, checkpoint_name, has_copies)
 
 
 def _serve_views(

@@ -14,6 +14,7 @@ from crossfeed.serving.scan.requests import Aggregate, Call
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.store.index_builds import scan_for_keys
 from crossfeed.serving.store.packed_strings import gather_strings, pack_strings, unpack_strings
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
 
@@ -29,7 +30,8 @@ def compile_store_kernels(pool: BufferPool) -> StoredTable:
         table.apply_delta({"rows": RelationDelta(None, [rows.slice(start, 16)])})
     table.apply_delta({"rows": RelationDelta(rows, [rows])})
     unpack_strings(pack_strings(gather_strings([pa.array(["00"], pa.large_string())], numbers[:1])))
-    table.freeze_version()
+    fact = table.freeze_version().fact
+    scan_for_keys(fact.segments, fact.deleted_rows, [numbers], 0)
     return table
 
 

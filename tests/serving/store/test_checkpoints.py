@@ -1,12 +1,17 @@
 import pytest
+from msgspec.structs import replace
 
 from crossfeed.model.errors import CacheCorruptionError
+from crossfeed.model.partitions import ALL_PARTITIONS
 from crossfeed.serving.store.buffers import BufferPool
+from crossfeed.serving.store.checkpoint_copies import CheckpointCopy, delete_copies
 from crossfeed.serving.store.checkpoints import StoreCheckpoint
 from crossfeed.serving.store.stored_table import StoredTable
+from crossfeed.storage.manifest import ManifestRef
+from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.records import ViewRecord
 from tests.serving.store.reference import ComparedTable
-from tests.serving.store.test_tables import TIER, TOTALS, VIEW, select_orders
+from tests.serving.store.test_tables import TIER, TOTALS, VIEW, block_index_builds, select_orders
 
 TIERS_QUERY = "SELECT i, 120 - i, 'tier ' || i % 3 FROM range(90) t(i)"
 RECORD = ViewRecord("orders", 1, 1, VIEW)
@@ -57,3 +62,67 @@ def test_torn_checkpoint_is_never_used(table, tmp_path, is_description):
     else:
         with pytest.raises(CacheCorruptionError):
             restart_table(table, tmp_path)
+
+
+def test_restored_table_takes_changes_before_it_has_an_index(table, tmp_path, monkeypatch):
+    finish_build = block_index_builds(monkeypatch)
+    restart_table(table, tmp_path)
+    for step in range(10):
+        start = 135_000 + 700 * step
+        table.change_rows("orders", f"hash(id1, {step}) % 15 = 0", select_orders(start, start + 1500))
+    assert table.table.fact.key_index is None
+    table.check_rows()
+    finish_build()
+    for condition in ("id1 % 2 = 0", "id1 <> 142001"):
+        table.change_rows("orders", condition)
+    assert table.table.fact.key_index
+    table.check_rows()
+
+
+def open_copied_checkpoint(tmp_path, node_name):
+    copy = CheckpointCopy(LocalObjectStore(tmp_path / "bucket"), RECORD.build, ALL_PARTITIONS)
+    return StoreCheckpoint(tmp_path / node_name / "checkpoint", copy)
+
+
+def build_record(sequence):
+    return replace(RECORD, manifest=replace(ManifestRef(), sequence=sequence))
+
+
+def list_copied_sequences(tmp_path):
+    return sorted(int(path.name.split("-")[2]) for path in (tmp_path / "bucket").rglob("description-*"))
+
+
+def test_node_with_an_empty_disk_starts_from_the_copy_that_is_not_past_its_record(table, tmp_path):
+    uploader = open_copied_checkpoint(tmp_path, "first")
+    uploader.save_version(build_record(1), table.version)
+    table.change_rows("orders", "id1 % 2 = 0", select_orders(0, 100))
+    uploader.save_version(build_record(2), table.version)
+    uploader.save_version(build_record(9), StoredTable(table.table.buffers.pool, VIEW).freeze_version())
+    assert list_copied_sequences(tmp_path) == [2, 9]
+    open_copied_checkpoint(tmp_path, "second").download_copy(build_record(8))
+    restart_table(table, tmp_path / "second")
+    table.change_rows("orders", "id1 % 3 = 0")
+    table.check_rows()
+
+
+def test_copy_that_lacks_a_file_is_not_used(table, tmp_path):
+    open_copied_checkpoint(tmp_path, "first").save_version(build_record(1), table.version)
+    min((tmp_path / "bucket" / "serving").glob("*/*/[0-9]*")).unlink()
+    (checkpoint := open_copied_checkpoint(tmp_path, "second")).download_copy(build_record(1))
+    assert (checkpoint.read_version(), checkpoint.sequence) == (None, None)
+
+
+def test_replica_uploads_only_once_the_uploader_has_stopped(table, tmp_path):
+    first, second = (open_copied_checkpoint(tmp_path, name) for name in ("first", "second"))
+    for sequence in range(0, 10, 2):
+        first.save_version(build_record(sequence), table.version)
+        second.save_version(build_record(sequence + 1), table.version)
+    second.remove_copy()
+    assert list_copied_sequences(tmp_path) == [6, 8]
+    for sequence in range(10, 13):
+        second.save_version(build_record(sequence), table.version)
+    assert list_copied_sequences(tmp_path) == [12]
+    delete_copies(objects := LocalObjectStore(tmp_path / "bucket"), {RECORD.build + 1})
+    assert objects.list_names("serving")
+    delete_copies(objects, {RECORD.build})
+    assert not objects.list_names("serving")

@@ -1,5 +1,6 @@
 import gc
 import random
+import threading
 
 import pyarrow as pa
 import pytest
@@ -10,6 +11,7 @@ from crossfeed.model.stored_view import Dimension, StoredView
 from crossfeed.serving.scan.requests import Aggregate, Call, TopRows
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.store.buffers import BufferPool
+from crossfeed.serving.store.index_builds import fill_key_index
 from crossfeed.serving.store.stored_table import RelationDelta
 from tests.serving.store.reference import ComparedTable, build_binary, build_relation, format_value
 
@@ -24,6 +26,26 @@ TOTALS = [Aggregate("count"), Aggregate("sum", CUSTOMER), Aggregate("max", CREAT
 def select_orders(start, end, customer="i % 100", note="'note ' || i % 7"):
     created_at = "TIMESTAMP '2024-01-01' + to_seconds(hash(i) % 30000000)"
     return f"SELECT i % 2, i, {customer}, {created_at}, {note} FROM range({start}, {end}) t(i)"
+
+
+def block_index_builds(monkeypatch):
+    """Make each table build its index in the background. Return a function that lets those builds end."""
+
+    def fill_later(*arguments):
+        is_allowed.wait(60)
+        try:
+            return fill_key_index(*arguments)
+        finally:
+            has_ended.set()
+
+    def finish_build():
+        is_allowed.set()
+        assert has_ended.wait(60)
+
+    is_allowed, has_ended = threading.Event(), threading.Event()
+    monkeypatch.setattr("crossfeed.serving.store.fact_table._MIN_BACKGROUND_ROW_COUNT", 1000)
+    monkeypatch.setattr("crossfeed.serving.store.index_builds.fill_key_index", fill_later)
+    return finish_build
 
 
 @pytest.fixture
@@ -222,3 +244,40 @@ def test_first_rows_of_a_text_search_read_few_blocks(table):
     query = "SELECT c0 FROM actual WHERE c1 LIKE '%77' ORDER BY 1 DESC LIMIT 20"
     assert table.fetch_texts(query, actual=rows) == expected
     assert scan.max_row_count < 20_000
+
+
+@pytest.mark.parametrize("finish_step", [0, 3, 14])
+def test_index_that_is_built_in_the_background_catches_up(table, monkeypatch, finish_step):
+    """Meanwhile rows are deleted, replaced and merged, and segment numbers are reused."""
+    may_finish = block_index_builds(monkeypatch)
+    table.change_rows("orders", insert_query=select_orders(0, 40_000))
+    table.change_rows("orders", insert_query=select_orders(40_000, 49_500))
+    old_index = table.table.fact.key_index
+    for step in range(20):
+        table.change_rows(
+            "orders", f"hash(id1, {step}) % 12 = 0", select_orders(1000 * step, 1000 * step + 900)
+        )
+        if step == finish_step:
+            assert table.table.fact.key_index is old_index
+            may_finish()
+    assert table.table.fact.key_index is not old_index
+    table.check_rows()
+    table.change_rows("orders", "id1 <> 19000")
+    table.check_rows()
+
+
+def test_dense_join_key_its_slot_and_an_equal_hidden_key_are_stored_once(table):
+    table.change_rows("tiers", insert_query="SELECT i, 50000 - i, 'tier ' || i % 3 FROM range(50000) t(i)")
+    table.change_rows("orders", insert_query=select_orders(7, 60_000, "i - 7"))
+    table.change_rows("orders", insert_query=select_orders(60_000, 99_000, "nullif(hash(i) % 60000, i % 9)"))
+    table.change_rows(
+        "orders", insert_query=select_orders(99_000, 140_000, "CASE WHEN i = 120000 THEN -5 ELSE i END")
+    )
+    shared_indexes = [
+        [index for index, chunk in enumerate(segment.chunks) if chunk.buffer is segment.chunks[0].buffer]
+        for segment in table.version.fact.segments
+    ]
+    assert shared_indexes == [[0, 3, 5], [0, 3], [0]]
+    table.check_rows()
+    table.change_rows("orders", "id1 % 2 = 0")
+    table.check_rows([build_binary(CUSTOMER, ">", "1000")])

@@ -64,6 +64,11 @@ class ScanContext:
         self.executor = ThreadPoolExecutor(thread_count, "scan", os.nice, (niceness,))
         self.max_state_bytes = max_state_bytes
         self.large_scan_slots = threading.Semaphore(large_scan_count)
+        self.count_running_queries: Callable[[], int] = lambda: 1
+
+    def choose_thread_count(self) -> int:
+        """Each reader has a pool, so without this share, a busy node would run hundreds of threads."""
+        return max(2 * self.thread_count // max(self.count_running_queries() + 1, 2), 1)
 
 
 @dataclass
@@ -198,7 +203,7 @@ class ScanPlan:
                 has_failed.set()
                 raise
 
-        thread_count = min(len(tasks), max_thread_count, self.context.thread_count)
+        thread_count = min(len(tasks), max_thread_count, self.context.choose_thread_count())
         futures = [self.context.executor.submit(run_share) for _ in range(thread_count - 1)]
         try:
             result = run_share()

@@ -12,6 +12,7 @@ from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, Unreada
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.model.spans import record_span
 from crossfeed.serving.store.build_reports import BuildReports, build_unserved_status, get_rank
+from crossfeed.serving.store.checkpoint_copies import CheckpointCopy
 from crossfeed.serving.store.checkpoints import StoreCheckpoint, get_checkpoint_name
 from crossfeed.serving.store.table_replica import TableReplica
 from crossfeed.serving.store.view_store import ViewStore
@@ -49,7 +50,8 @@ class BuildFollower(BuildReports):
         self.pinned_sequence = record.manifest.sequence
         self.errors = RepeatedErrorLog(f"view {record.name!r}")
         self.checkpoint = StoreCheckpoint(
-            database.checkpoint_directory / get_checkpoint_name(record.build, partitions)
+            database.checkpoint_directory / get_checkpoint_name(record.build, partitions),
+            CheckpointCopy(store, record.build, partitions) if database.copies_checkpoints else None,
         )
         self.unreadable_object_name = ""
         self._partitions = partitions

@@ -13,8 +13,9 @@ import secrets
 import shutil
 import threading
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
+from functools import cache, partial
 from pathlib import Path
 
 import msgspec
@@ -23,9 +24,10 @@ import pyarrow as pa
 
 from crossfeed.columnar.arrays import get_array
 from crossfeed.model.concurrency import map_in_threads
-from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, LocalDiskError
+from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, LocalDiskError, TransientError
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.serving.store.buffers import Buffer, BufferFile, BufferGroup
+from crossfeed.serving.store.checkpoint_copies import CheckpointCopy
 from crossfeed.serving.store.delete_bitmaps import PAGE_SIZE, DeletedRows
 from crossfeed.serving.store.segments import ColumnChunk, ColumnSegment, WordChunk
 from crossfeed.serving.store.shared_memory import copy_to_shared
@@ -66,6 +68,10 @@ class SavedVersion(msgspec.Struct):
     page_table: bytes
     pages: bytes
 
+    def list_file_names(self) -> set[str]:
+        chunks = (chunk for segment in self.segments for chunk in segment.chunks)
+        return {file.name for chunk in chunks for file in (chunk.file, chunk.index_file) if file}
+
 
 def get_checkpoint_name(build: int, partitions: PartitionRange) -> str:
     return f"{build}-{partitions.start}-{partitions.end}"
@@ -85,6 +91,16 @@ def _decode_array(data: bytes) -> pa.Array:
     return get_array(deserialize_table(data), "values")
 
 
+def _restore_chunk(saved: _SavedChunk, restore_buffer: Callable[[BufferFile], Buffer]) -> ColumnChunk:
+    chunk = ColumnChunk(restore_buffer(saved.file))
+    if saved.zones is not None:
+        zones = copy_to_shared(np.frombuffer(saved.zones, np.int64).reshape(-1, 2))
+        chunk = WordChunk(chunk.buffer, zones, saved.has_nulls, saved.width)
+    chunk.buffer.use_count = saved.use_count
+    chunk.block_index = saved.index_file and restore_buffer(saved.index_file)
+    return chunk
+
+
 def _preload_chunks(chunks: list[ColumnChunk]) -> None:
     """Read as many as the pool has space for, the most used first."""
 
@@ -101,7 +117,8 @@ def _preload_chunks(chunks: list[ColumnChunk]) -> None:
 class StoreCheckpoint:
     """The one in `directory`. `sequence` is that of its manifest, whose successors must not be collected."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, copy: CheckpointCopy | None = None) -> None:
+        self._copy, self._has_tried_copy = copy, False
         self.sequence: int | None = 0 if (directory / _DESCRIPTION_NAME).exists() else None
         self._directory = directory
         self._thread: threading.Thread | None = None
@@ -123,6 +140,8 @@ class StoreCheckpoint:
             version.fact.row_count >= _MIN_ROW_COUNT or self.sequence is not None
         ) and time.monotonic() >= self._due_at:
             self._due_at = math.inf
+            if self._copy:
+                self._copy.is_canceled = False
             self.sequence = record.manifest.sequence if self.sequence is None else self.sequence
             self._thread = threading.Thread(target=save_version, name="checkpoint", daemon=True)
             self._thread.start()
@@ -145,16 +164,34 @@ class StoreCheckpoint:
         page_table, pages = fact.deleted_rows.copy_used_pages()
         slot_keys = [list(map(_encode_array, item.slot_keys)) for item in version.dimensions]
         saved = SavedVersion(record, segments, dictionaries, slot_keys, page_table.tobytes(), pages.tobytes())
-        (temporary_path := self._directory / "incomplete").write_bytes(encode_header(saved))
-        temporary_path.replace(self._directory / _DESCRIPTION_NAME)
-        self.sequence = record.manifest.sequence
-        files = (
-            file for item in segments for chunk in item.chunks for file in (chunk.file, chunk.index_file)
-        )
-        self._saved_names = {_DESCRIPTION_NAME, *(file.name for file in files if file)}
+        self._write_description(description := encode_header(saved))
+        self._saved_names = {_DESCRIPTION_NAME, *(names := saved.list_file_names())}
         for path in self._directory.iterdir():
             if path.name not in self._saved_names:
                 path.unlink()
+        if self._copy:
+            try:
+                self._copy.upload_files(record.manifest.sequence, description, names, self._directory)
+            except TransientError as error:
+                _logger.warning("cannot copy view %r to the object store: %s", record.name, error)
+        self.sequence = record.manifest.sequence  # Until now, the previous copy has needed its later layers.
+
+    def download_copy(self, record: ViewRecord) -> None:
+        """Without a local checkpoint, fetch one that is not past `record`. Only the first such call tries."""
+        if not self._copy or self._has_tried_copy or (self._directory / _DESCRIPTION_NAME).exists():
+            return
+        self._has_tried_copy = True
+        try:
+            if name := self._copy.find_description(record.manifest.sequence):
+                saved, _ = read_header(self._copy.objects, name, SavedVersion)
+                self.sequence = saved.record.manifest.sequence
+                self._directory.mkdir(parents=True, exist_ok=True)
+                self._copy.download_files(saved.list_file_names(), self._directory)
+                self._write_description(encode_header(saved))
+                _logger.info("fetched the saved rows of view %r from the object store", record.name)
+        except (OSError, CrossfeedError, msgspec.DecodeError) as error:
+            _logger.warning("cannot fetch the saved rows of view %r: %s", record.name, error)
+            self._delete_files()
 
     def read_version(self) -> SavedVersion | None:
         with suppress(OSError, CrossfeedError, msgspec.DecodeError):
@@ -165,19 +202,20 @@ class StoreCheckpoint:
         return None
 
     def restore_rows(self, saved: SavedVersion, table: StoredTable) -> None:
-        """Fill the empty `table`, apart from its dimensions' rows. This waits only for the keys."""
+        """Fill the empty `table`, apart from its dimensions' rows. The files are read in the background."""
+        restore_buffer = cache(partial(self._restore_buffer, table.buffers))  # Chunks may share one.
         segments = [
             ColumnSegment(
                 item.number,
                 item.row_count,
                 item.sort_index,
-                [self._restore_chunk(c, table.buffers) for c in item.chunks],
+                [_restore_chunk(chunk, restore_buffer) for chunk in item.chunks],
             )
             for item in saved.segments
         ]
         dictionaries = {i: _decode_array(data) for i, data in saved.dictionaries.items()}
         for dimension, keys in zip(table.dimensions, saved.slot_keys, strict=True):
-            dimension.assign_slots(list(map(_decode_array, keys)))
+            dimension.restore_slots(list(map(_decode_array, keys)))
         pages = np.frombuffer(saved.pages, np.uint8).reshape(-1, PAGE_SIZE)
         table.fact.restore_rows(
             segments, dictionaries, DeletedRows(np.frombuffer(saved.page_table, np.int32), pages)
@@ -186,9 +224,21 @@ class StoreCheckpoint:
         threading.Thread(target=_preload_chunks, args=(chunks,), name="preload", daemon=True).start()
 
     def remove(self) -> None:
+        if self._copy:
+            self._copy.is_canceled = True
         if self._thread:
             self._thread.join()
         self._delete_files()
+
+    def remove_copy(self) -> None:
+        """Call it after `remove`, when this node stops following the build."""
+        if self._copy:
+            with suppress(TransientError):
+                self._copy.delete_own_files()
+
+    def _write_description(self, description: bytes) -> None:
+        (temporary_path := self._directory / "incomplete").write_bytes(description)
+        temporary_path.replace(self._directory / _DESCRIPTION_NAME)
 
     def _delete_files(self) -> None:
         shutil.rmtree(self._directory, ignore_errors=True)
@@ -203,22 +253,15 @@ class StoreCheckpoint:
 
     def _save_buffer(self, buffer: Buffer) -> BufferFile:
         file = buffer.write_file()
-        if file.name not in self._saved_names:
+        if (name := file.name.partition(".")[0]) not in self._saved_names:
             with suppress(FileExistsError):
-                os.link(buffer.directory / file.name, self._directory / file.name)
-        return file
+                os.link(buffer.directory / file.name, self._directory / name)
+        return file._replace(name=name)
 
-    def _restore_chunk(self, saved: _SavedChunk, buffers: BufferGroup) -> ColumnChunk:
-        chunk = ColumnChunk(self._restore_buffer(saved.file, buffers))
-        if saved.zones is not None:
-            zones = copy_to_shared(np.frombuffer(saved.zones, np.int64).reshape(-1, 2))
-            chunk = WordChunk(chunk.buffer, zones, saved.has_nulls, saved.width)
-        chunk.buffer.use_count = saved.use_count
-        chunk.block_index = saved.index_file and self._restore_buffer(saved.index_file, buffers)
-        return chunk
-
-    def _restore_buffer(self, file: BufferFile, buffers: BufferGroup) -> Buffer:
-        name = secrets.token_hex(12)  # A buffer of an earlier attempt may yet delete its own link.
+    def _restore_buffer(self, buffers: BufferGroup, file: BufferFile) -> Buffer:
+        name = (
+            f"{file.name}.{secrets.token_hex(4)}"  # A buffer of an earlier attempt may yet delete its link.
+        )
         with suppress(OSError):  # Reading the buffer reports a missing file.
             os.link(self._directory / file.name, buffers.pool.directory / name)
         return Buffer(buffers, file._replace(name=name))

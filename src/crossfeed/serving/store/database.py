@@ -91,6 +91,7 @@ class QueryDatabase(ViewStore):
             limits.memory_bytes,
             math.ceil(limits.large_query_count / limits.process_count),
         )
+        self.scan_context.count_running_queries = self.node_state.count_running_queries
 
     def close(self) -> None:
         """Release DuckDB. `SessionServer.run` must have returned."""

@@ -16,6 +16,7 @@ from dataclasses import dataclass, replace
 import numba
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import Indexes, get_arrays, normalize_key
 from crossfeed.model.deltas import get_data_name, get_key_names
@@ -30,6 +31,7 @@ from crossfeed.serving.store.words import NULL_WORD, Words
 _MIN_GARBAGE_LENGTH = 64
 _MIN_GARBAGE_BYTES = 1 << 20
 _NO_ROW = -1
+_MAX_DENSE_SLOTS_PER_KEY = 4
 
 
 @dataclass(frozen=True, eq=False)
@@ -85,6 +87,7 @@ class DimensionTable:
         arrow_types = [get_arrow_type(column.type) for column in columns]
         self._join_indexes = [[item.name for item in columns].index(n) for n in dimension.dimension_columns]
         self.slots = Dictionary([normalize_key(pa.nulls(0, arrow_types[i])).type for i in self._join_indexes])
+        self._has_dense_slots = [array.type for array in self.slots.arrays] == [pa.int64()]
         self.row_count = 0
         self._row_numbers = Dictionary([pa.int64()] * dimension.relation.key_count)
         self._is_live = np.empty(0, np.bool_)
@@ -98,11 +101,33 @@ class DimensionTable:
 
     def assign_slots(self, key_columns: Sequence[pa.Array]) -> Words:
         """Thread-safe."""
-        slots = self.slots.encode_rows([normalize_key(column) for column in key_columns])
+        keys = [normalize_key(column) for column in key_columns]
+        if self._has_dense_slots:
+            self._add_dense_slots(keys[0])
+        slots = self.slots.encode_rows(keys)
+        self._grow_rows()
+        return slots
+
+    def restore_slots(self, keys: Sequence[pa.Array]) -> None:
+        """Give an empty table the `slot_keys` of a version."""
+        self.slots.append_rows(keys)
+        self._grow_rows()
+
+    def _add_dense_slots(self, keys: pa.Array) -> None:
+        """While the keys are dense integers, each is its own slot, so a segment stores the two once."""
+        with self._growth_lock:
+            start, end = len(self.slots), (pc.max(keys).as_py() or 0) + 1
+            if start and self.slots.arrays[0][-1].as_py() != start - 1:
+                self._has_dense_slots = False
+            elif start < end <= start + _MAX_DENSE_SLOTS_PER_KEY * len(keys):
+                new_count = pc.count_distinct(keys.filter(pc.greater_equal(keys, start))).as_py()
+                if end <= start + _MAX_DENSE_SLOTS_PER_KEY * new_count:
+                    self.slots.encode_rows([pa.array(np.arange(start, end))])
+
+    def _grow_rows(self) -> None:
         with self._growth_lock:
             if len(self.slots) > len(self._first_rows):
                 self._first_rows, self._version = grow_array(self._first_rows, len(self.slots), _NO_ROW), None
-        return slots
 
     def insert_rows(self, table: pa.Table) -> None:
         arrays = get_arrays(table, [get_data_name(index) for index in range(len(self._columns))])

@@ -20,15 +20,20 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, is_variable_width
-from crossfeed.model.concurrency import count_cores, map_in_threads
+from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import DataError
 from crossfeed.serving.store.buffers import BufferGroup
 from crossfeed.serving.store.delete_bitmaps import DeleteBitmaps, DeletedRows
 from crossfeed.serving.store.dictionary import Dictionary
+from crossfeed.serving.store.index_builds import (
+    BackgroundIndexBuild,
+    choose_thread_count,
+    fill_key_index,
+    scan_for_keys,
+)
 from crossfeed.serving.store.key_index import KeyIndex, hash_row_keys
 from crossfeed.serving.store.merge_policy import MAX_SEGMENT_BYTES, choose_segments_to_merge
 from crossfeed.serving.store.packed_strings import gather_strings
-from crossfeed.serving.store.packed_words import ALL_WIDTHS
 from crossfeed.serving.store.segments import (
     MAX_SEGMENT_ROW_COUNT,
     ColumnChunk,
@@ -37,6 +42,7 @@ from crossfeed.serving.store.segments import (
     Encoding,
     WordChunk,
     build_chunk,
+    build_chunks,
 )
 from crossfeed.serving.store.sharing import SharedObject, UsageCounter
 from crossfeed.serving.store.words import Words, encode_words
@@ -45,16 +51,13 @@ _MAX_SEGMENT_COUNT = 2**32 // MAX_SEGMENT_ROW_COUNT
 _MAX_DICTIONARY_LENGTH = 2**17
 _MAX_DICTIONARY_BYTES = 8 << 20
 _MIN_RANGE_FILTER_COUNT = 64
-_MAX_THREAD_COUNT = 12
+_MIN_BACKGROUND_ROW_COUNT = 2_000_000
+_INDEX_GROWTH_LOAD = 0.95
+"""The share of its capacity at which a large index gets a successor."""
 _LONG_HOLD_VERSION_COUNT = 200
 
 _ColumnParts = Sequence[ColumnValues]
 """Consecutive parts of one column, in one form."""
-
-
-def choose_thread_count(row_count: int) -> int:
-    """Return the threads for a pass over `row_count` rows, or 0 if it is too short for any."""
-    return min(row_count // (2 * MAX_SEGMENT_ROW_COUNT), count_cores(), _MAX_THREAD_COUNT)
 
 
 @dataclass(eq=False)
@@ -100,7 +103,11 @@ class _BuiltRows(NamedTuple):
 
 
 class FactTable:
-    """Rows of `arrow_types` that have `key_count` further int64 columns. For one thread at a time."""
+    """Rows of `arrow_types` that have `key_count` further int64 columns. For one thread at a time.
+
+    Attributes:
+        key_index: None while the first index of a restored table is being built.
+    """
 
     def __init__(self, buffers: BufferGroup, arrow_types: Sequence[pa.DataType], key_count: int) -> None:
         self._buffers = buffers
@@ -110,7 +117,8 @@ class FactTable:
         self._full_dictionaries: set[int] = set()
         self._live_counts: dict[ColumnSegment, int] = {}
         self._segments: dict[int, ColumnSegment] = {}
-        self.key_index = KeyIndex(key_count)
+        self.key_index: KeyIndex | None = KeyIndex(key_count)
+        self._index_build: BackgroundIndexBuild | None = None
         self._bitmaps = DeleteBitmaps()
         self._filter_counts = FilterCounts()
         self._changed_count = 0
@@ -137,9 +145,9 @@ class FactTable:
                 self._full_dictionaries.add(index)
         self._segments = {segment.number: segment for segment in segments}
         self._live_counts = {segment: deleted_rows.count_live_rows(segment) for segment in segments}
-        self._build_index(self.row_count)
-        for segment in segments:
-            self.key_index.add_segment(segment)
+        self.key_index = None
+        if not self._start_index_build():
+            self._build_index(self.row_count)
 
     def insert_rows(
         self, tables: Iterable[pa.Table], get_columns: Callable[[pa.Table], list[pa.Array]], row_count: int
@@ -153,17 +161,25 @@ class FactTable:
             columns = [[self._encode_column(index, array)] for index, array in enumerate(get_columns(table))]
             return list(self._build_rows(columns, np.arange(len(table))))
 
-        if (total_count := self.row_count + row_count) > self.key_index.capacity:
-            self._build_index(total_count)
+        self._reserve_index(self.row_count + row_count)
         for parts in map_in_threads(build_rows, tables, choose_thread_count(row_count)):
             for built in parts:
-                if not self.key_index.insert_rows(built.hashes, self._add_segment(built)):
+                addresses = self._add_segment(built)
+                if self.key_index and not self.key_index.insert_rows(built.hashes, addresses):
                     self._build_index(max(self.row_count, self.key_index.capacity))
         self._changed_count += row_count
 
     def delete_keys(self, keys: Sequence[pa.Array]) -> None:
         """Delete the rows with the distinct `keys`. Raises DataError if one does not exist."""
-        addresses = np.sort(self.key_index.remove_keys([array.to_numpy() for array in keys]))
+        self._finish_index_build()
+        words = [array.to_numpy() for array in keys]
+        if self.key_index:
+            addresses = np.sort(self.key_index.remove_keys(words))
+        else:
+            thread_count = choose_thread_count(self.row_count)
+            addresses = np.sort(
+                scan_for_keys(self._segments.values(), self._bitmaps.current, words, thread_count)
+            )
         if len(addresses) != len(keys[0]):
             raise DataError(f"a version deletes {len(keys[0])} keys, of which the view has {len(addresses)}")
         self._bitmaps.delete_rows(addresses)
@@ -226,18 +242,37 @@ class FactTable:
                 self._full_dictionaries.add(index)
         return array if (words := encode_words(array)) is None else words
 
-    def _build_index(self, expected_row_count: int) -> None:
-        def insert_segment(segment: ColumnSegment) -> bool:
-            positions = self._bitmaps.current.find_live_positions(segment)
-            hashes = hash_row_keys([segment.chunks[index].read_values() for index in self._key_indexes])
-            addresses = positions + segment.first_address
-            return self.key_index.insert_rows(hashes.take(positions), addresses, thread_count > 1)
+    def _reserve_index(self, row_count: int) -> None:
+        self._finish_index_build(is_needed=bool(self.key_index and row_count > self.key_index.capacity))
+        if self.key_index and row_count > self.key_index.capacity:
+            self._build_index(row_count)
+        elif self.key_index and row_count > _INDEX_GROWTH_LOAD * self.key_index.capacity:
+            self._start_index_build()
 
-        thread_count = choose_thread_count(self.row_count)
-        self.key_index.clear_rows(expected_row_count)
-        # The list makes all threads end before the next attempt.
-        while False in list(map_in_threads(insert_segment, self._segments.values(), thread_count)):
-            self.key_index.clear_rows(self.key_index.capacity + 1)
+    def _build_index(self, expected_row_count: int) -> None:
+        self.key_index = fill_key_index(
+            self.key_index or KeyIndex(len(self._key_indexes)),
+            self._segments.values(),
+            self._bitmaps.current,
+            expected_row_count,
+            choose_thread_count(self.row_count),
+        )
+
+    def _start_index_build(self) -> bool:
+        """Return false if the table is so small that a version can wait for its index."""
+        if not self._index_build and self.row_count >= _MIN_BACKGROUND_ROW_COUNT:
+            segments, deleted_rows = list(self._segments.values()), self._bitmaps.freeze_version()
+            self._index_build = BackgroundIndexBuild(
+                len(self._key_indexes), segments, deleted_rows, self.row_count
+            )
+        return self._index_build is not None
+
+    def _finish_index_build(self, is_needed: bool = False) -> None:
+        if (build := self._index_build) and (is_needed or build.future.done()):
+            self._index_build = None
+            self.key_index = build.finish_index(self._segments.values(), self._bitmaps.current)
+            if not self.key_index:
+                self._build_index(self.row_count)
 
     def _build_rows(self, columns: Sequence[_ColumnParts], rows: Indexes) -> Iterator[_BuiltRows]:
         """Sort the ascending `rows` of `columns`, and encode them."""
@@ -247,10 +282,8 @@ class FactTable:
                 rows = rows.take(np.argsort(words))
         for part in _split_rows(columns, rows):
             keys = [_gather_values(columns[index], part) for index in self._key_indexes]
-            chunks = [
-                build_chunk(self._buffers, _gather_values(item, part)) for item in columns[: -len(keys)]
-            ]
-            chunks += (build_chunk(self._buffers, words, ALL_WIDTHS) for words in keys)
+            values = [_gather_values(item, part) for item in columns[: -len(keys)]]
+            chunks = build_chunks(self._buffers, values, keys)
             yield _BuiltRows(chunks, part, hash_row_keys(keys))
 
     def _add_segment(self, built: _BuiltRows) -> Indexes:
@@ -261,7 +294,8 @@ class FactTable:
         segment = ColumnSegment(number, len(built.rows), self._sort_index, built.chunks)
         self._segments[number], self._live_counts[segment] = segment, segment.row_count
         self._bitmaps.clear_segment(number)
-        self.key_index.add_segment(segment)
+        if self.key_index:
+            self.key_index.add_segment(segment)
         return np.arange(segment.first_address, segment.first_address + segment.row_count)
 
     def _remove_segment(self, segment: ColumnSegment) -> None:
@@ -278,7 +312,9 @@ class FactTable:
         addresses = np.concatenate([item.first_address + np.arange(item.row_count) for item in segments])
         is_live = np.concatenate(list(map(self._bitmaps.current.get_live_mask, segments)))
         for built in self._build_rows(columns, np.flatnonzero(is_live)):
-            self.key_index.move_rows(built.hashes, addresses.take(built.rows), self._add_segment(built))
+            new_addresses = self._add_segment(built)
+            if self.key_index:
+                self.key_index.move_rows(built.hashes, addresses.take(built.rows), new_addresses)
         for segment in segments:
             self._remove_segment(segment)
 

@@ -25,6 +25,7 @@ from crossfeed.model.status import LOADING_MESSAGE
 from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.store.build_follower import BuildFollower
 from crossfeed.serving.store.build_reports import build_unserved_status, mark_stale
+from crossfeed.serving.store.checkpoint_copies import delete_copies
 from crossfeed.serving.store.checkpoints import get_checkpoint_name, remove_other_directories
 from crossfeed.serving.store.database import select_served_builds
 from crossfeed.serving.store.group_follower import GroupFollower
@@ -257,6 +258,8 @@ class Follower:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
+            if self._database.copies_checkpoints and self._partitions.start == 0:
+                tasks.create_task(self._delete_orphaned_copies())
             while not self.is_stopping:
                 for build in self._builds.keys() - self._started_builds:
                     self._started_builds.add(build)
@@ -266,6 +269,16 @@ class Follower:
                 await self._expire_swaps()
         for name in self._database.get_latest_views():
             await asyncio.to_thread(self._database.remove_view, name)
+
+    async def _delete_orphaned_copies(self) -> None:
+        """A node deletes its copy with the build, but it may have been down then."""
+        removed_builds: set[int] = set()
+        while not self.is_stopping:
+            if removed_builds != (builds := self._removed_builds.copy()):
+                with suppress(TransientError):
+                    await asyncio.to_thread(delete_copies, self._objects, builds)
+                    removed_builds = builds
+            await asyncio.sleep(_CATALOG_POLL_INTERVAL)
 
     async def _remove_dropped_views(self) -> None:
         for name in self._database.get_latest_views().keys() - self._view_names.values():
@@ -345,11 +358,12 @@ class Follower:
         if build in self._view_names:  # Otherwise another spelling may only hide it until a later catalog.
             self._removed_builds.add(build)
         await call(follower.drop_table)
+        executor.submit(follower.checkpoint.remove_copy)
         del self._builds[build]
         self._started_builds.remove(build)
         self._record_events.pop(build, None)
         self._builds_by_name[name].remove(build)
-        executor.shutdown()
+        executor.shutdown(wait=False)
 
     def _update_served_rank(self, follower: BuildFollower) -> None:
         if follower.is_withdrawn:

@@ -160,6 +160,7 @@ class KeyIndex:
     """
 
     def __init__(self, key_count: int) -> None:
+        self.key_count = key_count
         self._descriptors = np.empty((0, key_count, 3), np.int64)
         self._locks = [threading.Lock() for _ in range(_STRIPE_COUNT)]
         self.clear_rows(0)

@@ -19,8 +19,8 @@ from crossfeed.model.errors import LocalDiskError
 from crossfeed.serving.store.buffers import Buffer, BufferGroup
 from crossfeed.serving.store.hash_table import hash_keys
 from crossfeed.serving.store.packed_strings import pack_strings, unpack_strings
-from crossfeed.serving.store.packed_words import BLOCK_ROW_COUNT as BLOCK_ROW_COUNT
 from crossfeed.serving.store.packed_words import (
+    ALL_WIDTHS,
     SCANNED_WIDTHS,
     choose_width,
     compute_zones,
@@ -28,15 +28,17 @@ from crossfeed.serving.store.packed_words import (
     summarize_zones,
     unpack_words,
 )
+from crossfeed.serving.store.packed_words import BLOCK_ROW_COUNT as BLOCK_ROW_COUNT
 from crossfeed.serving.store.shared_memory import allocate_shared
 from crossfeed.serving.store.sharing import SharedObject, call_owner, republish
-from crossfeed.serving.store.words import NULL_WORD, Words, decode_words, encode_words
+from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, Words, decode_words, encode_words
 
 BLOCKS_PER_SEGMENT = 512
 MAX_SEGMENT_ROW_COUNT = BLOCK_ROW_COUNT * BLOCKS_PER_SEGMENT
 # Few queries read documents and attachments, so those start on disk.
 _MAX_RESIDENT_VALUE_BYTES, _MIN_EVICTED_BYTES = 4096, 1 << 20
 _PADDING_SIZE = 7
+_MIN_SHIFTED_BYTES = 1 << 16  # Smaller chunks are soon merged, so the comparisons would not pay.
 _BUILD_LOCKS = [threading.Lock() for _ in range(61)]
 
 ColumnValues: TypeAlias = Words | pa.Array
@@ -167,6 +169,39 @@ def build_chunk(
     return WordChunk(Buffer(group, build_array(pa.uint8(), [packed], None)), zones, has_nulls, width)
 
 
+def build_chunks(
+    group: BufferGroup, columns: Sequence[ColumnValues], keys: Sequence[Words]
+) -> list[ColumnChunk]:
+    """Columns that differ by a constant share one buffer, as an id does with its hidden key and its slot."""
+    chunks: list[ColumnChunk] = []
+    for index, values in enumerate(columns := [*columns, *keys]):
+        shifted = (_shift_chunk(chunk, other, values) for chunk, other in zip(chunks, columns, strict=False))
+        widths = ALL_WIDTHS if index >= len(columns) - len(keys) else SCANNED_WIDTHS
+        chunks.append(next(filter(None, shifted), None) or build_chunk(group, values, widths))
+    return chunks
+
+
+def _shift_chunk(chunk: ColumnChunk, words: ColumnValues, new_words: ColumnValues) -> WordChunk | None:
+    """Return a chunk for `new_words` with the buffer of `chunk`, which has `words`, if there is one."""
+    if not (
+        isinstance(chunk, WordChunk) and isinstance(words, np.ndarray) and isinstance(new_words, np.ndarray)
+    ):
+        return None
+    if abs(chunk.width) == 8 or chunk.minimum > chunk.maximum or chunk.buffer.size < _MIN_SHIFTED_BYTES:
+        return None  # Words of 8 bytes have no base.
+    row = int(np.argmax(words[:BLOCK_ROW_COUNT] != NULL_WORD))
+    shift = int(new_words[row]) - int(words[row])
+    if max(abs(shift), abs(chunk.minimum), abs(chunk.maximum)) >= MAX_WORD // 2:
+        return None
+    for end in (64, len(words)):
+        if not np.array_equal(
+            np.where(words[:end] == NULL_WORD, NULL_WORD, words[:end] + shift), new_words[:end]
+        ):
+            return None
+    compute_zones(new_words, zones := allocate_shared(chunk.zones.shape, np.int64))
+    return WordChunk(chunk.buffer, zones, chunk.has_nulls, chunk.width)
+
+
 @dataclass(frozen=True, eq=False)
 class ColumnSegment(SharedObject):
     """At least one row, in the order of the column at `sort_index`, if that is not None."""
@@ -178,7 +213,7 @@ class ColumnSegment(SharedObject):
 
     @cached_property
     def byte_count(self) -> int:
-        return sum(chunk.buffer.size for chunk in self.chunks)
+        return sum(buffer.size for buffer in {chunk.buffer for chunk in self.chunks})
 
     @property
     def first_address(self) -> int:

@@ -129,6 +129,12 @@ def share_buffer(buffer: pickle.PickleBuffer) -> np.ndarray:
 
 def share_array(array: pa.Array) -> pa.Array:
     """Return an equal array whose large buffers are in the shared heap."""
+    heap = get_shared_heap()
+    if all(
+        not item or item.size < MIN_SHARED_BYTES or heap.find_offset(item) is not None
+        for item in array.buffers()
+    ):
+        return array
     buffers: list[pickle.PickleBuffer] = []
     data = pickle.dumps(array, 5, buffer_callback=buffers.append)
     return pickle.loads(data, buffers=map(share_buffer, buffers))

@@ -13,7 +13,7 @@ from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.model.spans import record_wait
 from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.checkpoints import StoreCheckpoint
-from crossfeed.serving.store.fact_table import choose_thread_count
+from crossfeed.serving.store.index_builds import choose_thread_count
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable, TableVersion, coalesce_tables
 from crossfeed.storage.encoding import Extent
 from crossfeed.storage.layers import (
@@ -52,6 +52,7 @@ class TableReplica:
         checkpoint: StoreCheckpoint,
     ) -> None:
         """Load all rows of `record`, or else start from the earlier record of `checkpoint`."""
+        checkpoint.download_copy(record)
         saved = checkpoint.read_version()
         record = saved.record if saved else record
         view = record.stored_view

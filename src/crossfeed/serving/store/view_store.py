@@ -26,7 +26,9 @@ class ViewStore:
         max_resident_bytes: int,
         handle_changes: Callable[[ViewChanges], None],
         checkpoint_name: str = "checkpoints",
+        copies_checkpoints: bool = False,
     ) -> None:
+        self.copies_checkpoints = copies_checkpoints
         self.cache_directory = cache_directory
         self.checkpoint_directory = cache_directory / checkpoint_name
         self.buffer_pool = BufferPool(cache_directory / "segments", max_resident_bytes)
