@@ -39,8 +39,8 @@ class GatewayConfig(Section):
         allow_plaintext: Allows listening off loopback without a certificate.
         shard_count: The number of shards that query nodes hold. With 0, each gateway holds all rows itself.
         max_gathered_bytes: The uncompressed size of the rows that one query may get from the query nodes.
-        process_count: The reader processes. By default they start on demand, up to one for each core and for
-            each GiB of `memory_limit`.
+        process_count: The reader processes. By default they start on demand, up to one for each of `threads`
+            and for each GiB of `memory_limit`.
         threads: The threads that one query may use. Defaults to the number of cores.
         memory_limit: For rows and queries together, as a size or as a share of the machine's memory.
         max_resident_bytes: Further rows are kept on disk. Defaults to half of `memory_limit`.

@@ -28,6 +28,7 @@ _CHECK_INTERVAL = 0.25
 _MAX_SILENT_CHECK_COUNT = 240
 """A silent reader keeps all versions since its last report. Unlike seconds, checks stop in a pause."""
 _UNRESPONSIVE_CHECK_COUNT = 4
+_MAX_IDLE_SECONDS = 300.0
 _MAX_LOAD_BEFORE_WAITING = 2
 """Work waits for a reader that is starting only if each ready one has this much."""
 _RESTART_DELAY = 1.0
@@ -52,7 +53,7 @@ class ReaderProcess:
         self.index = index
         self.subscription = Subscription(0)
         self.process_id = self.load = self.silent_check_count = 0
-        self.heartbeat_at = 0.0
+        self.heartbeat_at, self.used_at = 0.0, time.monotonic()
         self.has_started = asyncio.Event()
         self.has_ended = self.was_killed = False
         self.problem: str | None = None
@@ -71,7 +72,7 @@ class ReaderProcess:
 class ReaderPool:
     """Must be created in the event loop.
 
-    Readers start when the others all have work. With `gateway.process_count`, all start at once.
+    Readers start when the others all have work, and end when idle. With `gateway.process_count`, all stay.
 
     Attributes:
         handle_message: Gets those messages of a reader that are particular to the role.
@@ -132,7 +133,7 @@ class ReaderPool:
             if reader is None:
                 await asyncio.sleep(_CHECK_INTERVAL)
                 continue
-            reader.load += 1
+            reader.load, reader.used_at = reader.load + 1, time.monotonic()
             try:
                 await reader.has_started.wait()
             except asyncio.CancelledError:
@@ -167,10 +168,10 @@ class ReaderPool:
         if error := task.exception():  # The reader may still use its versions.
             self._fail_node(error)
             return
-        if reader.has_started.is_set():
-            _logger.warning("reader process %d has ended", reader.process_id)
-        else:
+        if not reader.has_started.is_set():
             self._failed_at = time.monotonic()
+        elif not reader.was_killed:
+            _logger.warning("reader process %d has ended", reader.process_id)
         reader.has_ended = True
         reader.has_started.set()
         reader.client_sink.close()
@@ -206,10 +207,18 @@ class ReaderPool:
             )
             reader.heartbeat_at = heartbeat_at
             with suppress(OSError):
-                if reader.silent_check_count > _MAX_SILENT_CHECK_COUNT:
+                if self._is_surplus(reader):
+                    _kill_reader(reader)
+                elif reader.silent_check_count > _MAX_SILENT_CHECK_COUNT:
                     _kill_reader(reader, f"is silent for {_MAX_SILENT_CHECK_COUNT * _CHECK_INTERVAL:.0f} s")
                 elif (byte_count := measure_private_memory(reader.process_id)) > self._max_reader_bytes:
                     _kill_reader(reader, f"uses {byte_count >> 20} MiB, far more than gateway.memory_limit")
+
+    def _is_surplus(self, reader: ReaderProcess) -> bool:
+        """An idle reader still takes memory, and time for each version."""
+        reader.used_at = time.monotonic() if reader.load else reader.used_at
+        is_idle = time.monotonic() - reader.used_at > _MAX_IDLE_SECONDS
+        return is_idle and len(self._list_ready_readers()) > self._min_count
 
     def _receive_message(self, reader: ReaderProcess, message: Any) -> Awaitable[Any] | None:
         match message:
@@ -257,7 +266,8 @@ def _get_load(reader: ReaderProcess) -> int:
     return reader.load
 
 
-def _kill_reader(reader: ReaderProcess, cause: str) -> None:
-    _logger.error("killing reader process %d, which %s", reader.process_id, cause)
+def _kill_reader(reader: ReaderProcess, problem: str | None = None) -> None:
+    if problem:
+        _logger.error("killing reader process %d, which %s", reader.process_id, problem)
     reader.was_killed = True
     os.kill(reader.process_id, signal.SIGKILL)

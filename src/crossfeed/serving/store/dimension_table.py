@@ -6,7 +6,7 @@ dimension changes one element of each array, however many fact rows refer to it.
 
 The arrays are indexed by *entry*, plus 1 so that element 0 stands for NULL. A slot's first match is in the
 entry with the slot's number. Further matches, as of a key that is in two shards, have entries after all
-slots. A version's arrays are never changed: the writer copies those in which an element differs.
+slots. A version's arrays are never changed: the writer replaces those in which an element differs.
 """
 
 import threading
@@ -24,8 +24,8 @@ from crossfeed.model.stored_view import Dimension
 from crossfeed.model.types import get_arrow_type
 from crossfeed.serving.store.dictionary import Dictionary, grow_array
 from crossfeed.serving.store.segments import Encoding
-from crossfeed.serving.store.shared_memory import allocate_shared
 from crossfeed.serving.store.sharing import SharedObject
+from crossfeed.serving.store.versioned_array import VersionedArray
 from crossfeed.serving.store.words import NULL_WORD, Words
 
 _MIN_GARBAGE_LENGTH = 64
@@ -96,6 +96,7 @@ class DimensionTable:
         self._first_rows = np.empty(0, np.int64)
         self._further_rows = np.empty(0, np.int64)
         self._changed_slots: list[Indexes] = []
+        self._arrays: list[VersionedArray] = []
         self._growth_lock = threading.Lock()
         self._version: DimensionVersion | None = None
 
@@ -170,10 +171,13 @@ class DimensionTable:
         self._collect_garbage()
         further_rows, further_matches = self._order_further_rows()
         entry_count = len(self._first_rows) + len(further_rows)
-        if previous := self._version:
-            slots, old_arrays = np.concatenate(self._changed_slots), [previous.has_row, *previous.codes]
+        if self._version:
+            slots = np.concatenate(self._changed_slots)
         else:
-            slots, old_arrays = np.arange(len(self.slots)), [np.zeros(1, np.uint8)] * (1 + len(self._columns))
+            slots, self._arrays = (
+                np.arange(len(self.slots)),
+                [VersionedArray() for _ in range(1 + len(self._columns))],
+            )
         if len(slots) > len(self.slots):  # An update lists its slot twice.
             slots = np.arange(len(self.slots))
         elements = np.concatenate([slots, np.arange(len(self._first_rows), entry_count)]) + 1
@@ -183,8 +187,8 @@ class DimensionTable:
             _gather_codes(column.codes, rows, codes := np.empty(len(rows), np.uint32))
             values.append(codes.astype(np.min_scalar_type(len(column.dictionary))))
         arrays = [
-            _copy_on_write(old, entry_count + 1, elements, new)
-            for old, new in zip(old_arrays, values, strict=True)
+            array.set_values(entry_count + 1, elements, new)
+            for array, new in zip(self._arrays, values, strict=True)
         ]
         dictionaries = [column.dictionary.arrays[0] for column in self._columns]
         encodings = tuple(Encoding(dictionary.type, dictionary) for dictionary in dictionaries)
@@ -232,13 +236,3 @@ def _gather_codes(codes: np.ndarray, rows: np.ndarray, results: np.ndarray) -> N
     """Store 1 plus the code of each row, or 0 for NULL and for `_NO_ROW`."""
     for index, row in enumerate(rows):
         results[index] = 0 if row == _NO_ROW else max(codes[row], -1) + 1
-
-
-def _copy_on_write(array: np.ndarray, length: int, indexes: Indexes, values: np.ndarray) -> np.ndarray:
-    """Return `array` with `length` elements and with `values` at `indexes`, as a copy if that differs."""
-    if len(array) == length and np.array_equal(array[indexes], values):
-        return array
-    result = allocate_shared(length, values.dtype)
-    result[: len(array)] = array[:length]
-    result[indexes] = values
-    return result

@@ -167,7 +167,9 @@ def choose_process_count(config: GatewayConfig) -> int:
     with duckdb.connect(config={"async_threads": 0}) as database:  # It knows a cgroup's limit.
         [(thread_count,)] = database.execute("SELECT current_setting('threads')").fetchall()
     affordable_count = read_memory_limit(config) // _MEMORY_LIMIT_PER_PROCESS
-    return config.process_count or max(min(count_cores(), thread_count, affordable_count), 1)
+    return config.process_count or max(
+        min(count_cores(), config.threads or thread_count, affordable_count), 1
+    )
 
 
 def open_expression_database(limits: QueryLimits) -> duckdb.DuckDBPyConnection:
