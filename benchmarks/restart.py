@@ -20,6 +20,7 @@ import pyarrow.compute as pc
 import typer
 
 from benchmarks.store import CUSTOMER_COUNT, build_orders, build_rates, build_tiers, build_view
+from crossfeed.catalog.outdated_plans import PLANNER_VERSION
 from crossfeed.config.loader import load_config
 from crossfeed.config.pipeline import SECRET_VARIABLE
 from crossfeed.model.concurrency import count_cores, map_concurrently, map_in_threads
@@ -104,7 +105,9 @@ class GeneratedView:
         self.client = Pipeline(directory / "crossfeed.toml")
         self.client.config_path.write_text(CONFIG + gateway_settings)
         self._storage = open_storage(load_config(self.client.config_path))
-        catalog = Catalog((ViewDefinition("freight", 1, "", (), Plan((), ())),), 2)
+        catalog = Catalog(
+            (ViewDefinition("freight", 1, "", (), Plan((), ()), planner_version=PLANNER_VERSION),), 2
+        )
         OwnedRecord.acquire(self._storage.metadata, CATALOG_KEY, Catalog, lambda _: catalog)
         writer = LayerWriter(store := self._storage.objects, "dimensions", ALL_PARTITIONS)
         for name, delta in (build_tiers(np.arange(CUSTOMER_COUNT), False) | build_rates(False)).items():

@@ -13,7 +13,6 @@ from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
-from functools import partial
 from typing import TypeVar
 
 from crossfeed.cluster.runtime.compute_lock import ComputeLock
@@ -21,7 +20,6 @@ from crossfeed.cluster.runtime.node import wait_for_event
 from crossfeed.cluster.transport.messages import ViewReport
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
-from crossfeed.model.status import LOADING_MESSAGE
 from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.store.build_follower import BuildFollower
 from crossfeed.serving.store.build_reports import build_unserved_status, mark_stale
@@ -29,8 +27,8 @@ from crossfeed.serving.store.checkpoint_copies import delete_copies
 from crossfeed.serving.store.checkpoints import get_checkpoint_name, remove_other_directories
 from crossfeed.serving.store.database import select_served_builds
 from crossfeed.serving.store.group_follower import GroupFollower
-from crossfeed.serving.store.version_bounds import NO_RANK, get_committed_ranks
-from crossfeed.serving.store.view_state import SnapshotScope, ViewState, ViewStates
+from crossfeed.serving.store.version_bounds import NO_RANK, CommittedViews, get_committed_ranks
+from crossfeed.serving.store.view_state import SnapshotScope, ViewStates
 from crossfeed.serving.store.view_store import ViewStore
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.object_store import ObjectStore
@@ -90,7 +88,7 @@ class Follower:
         self._view_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._served_ranks: dict[str, tuple[int, int]] = {}
         self._polled_ranks: deque[VersionRanks] = deque(maxlen=_MAX_STATUS_POLL_COUNT)
-        self._shared_read: tuple[float, asyncio.Task[ViewSnapshot]] | None = None
+        self._shared_read: tuple[float, asyncio.Task[CommittedViews]] | None = None
         self._served_changed = asyncio.Condition()
         self._barrier_builds: dict[str, set[int]] = defaultdict(set)
         self._swap_deadlines: dict[int, float] = defaultdict(lambda: time.monotonic() + _SWAP_TIMEOUT)
@@ -197,7 +195,7 @@ class Follower:
         snapshot must pass through the result.
         """
         committed = await asyncio.shield(self._read_records_since(metadata, time.monotonic()))
-        ranks = get_committed_ranks(committed)
+        ranks = committed.ranks
         scope = scope or SnapshotScope(frozenset(ranks))
 
         def list_awaited_views() -> list[str]:
@@ -209,7 +207,7 @@ class Follower:
                 await self._served_changed.wait_for(lambda: not list_awaited_views())
         if not scope.view_names.isdisjoint(list_awaited_views()):
             raise TransientError("this gateway is behind the committed version", "Use another gateway.")
-        return partial(_withhold_outdated_views, committed, ranks)
+        return committed.withhold_outdated_views
 
     async def wait_until_loaded(self) -> None:
         """Return once each view that is now published is served, has an error, or has been replaced."""
@@ -219,16 +217,17 @@ class Follower:
                 return
             await asyncio.sleep(_BUILD_POLL_INTERVAL)
 
-    async def _read_records_since(self, metadata: MetadataStore, earliest_start: float) -> ViewSnapshot:
+    async def _read_records_since(self, metadata: MetadataStore, earliest_start: float) -> CommittedViews:
         """Concurrent confirmations share a read, so their number does not slow down the writer."""
+
+        async def read_views() -> CommittedViews:
+            return CommittedViews.from_snapshot(await self.read_committed_records(metadata))
+
         while not self._shared_read or self._shared_read[0] < earliest_start:
             if self._shared_read and not self._shared_read[1].done():
                 await asyncio.wait([self._shared_read[1]])
             else:
-                self._shared_read = (
-                    time.monotonic(),
-                    asyncio.create_task(self.read_committed_records(metadata)),
-                )
+                self._shared_read = (time.monotonic(), asyncio.create_task(read_views()))
         return await self._shared_read[1]
 
     def _should_wait(self, name: str, scope: SnapshotScope) -> bool:
@@ -405,21 +404,3 @@ class Follower:
             status = self._database.get_latest_views()[pending.name].status
             cause = f"the view is being replaced: {pending.message}"
             self._database.set_status(mark_stale(status, cause))
-
-
-def _withhold_outdated_views(committed: ViewSnapshot, ranks: VersionRanks, views: ViewStates) -> ViewStates:
-    """Return `views` without the versions below `ranks` and the builds that have left the catalog."""
-    catalog = committed.catalog
-    view_names = {definition.build: definition.name for definition in catalog.definitions}
-    result = dict(views)
-    for name, state in views.items():
-        if not (snapshot_id := state.status.snapshot_id):
-            continue
-        if (snapshot_id.build, state.status.version or 0) < ranks.get(name, NO_RANK):
-            status = build_unserved_status(name, LOADING_MESSAGE, [committed.records[ranks[name][0]]])
-            result[name] = ViewState(status, state.table)
-        elif snapshot_id.build not in view_names and snapshot_id.build < catalog.next_build:
-            result[name] = ViewState(build_unserved_status(name, "starting", ()), state.table)
-            if name not in view_names.values():
-                del result[name]
-    return result

@@ -9,8 +9,11 @@ the served versions pass it.
 
 import threading
 from collections.abc import Callable
+from typing import NamedTuple
 
-from crossfeed.serving.store.database import ViewStates
+from crossfeed.model.status import LOADING_MESSAGE, ViewStatus
+from crossfeed.serving.store.build_reports import build_unserved_status, list_published_sources
+from crossfeed.serving.store.view_state import ViewState, ViewStates
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import ViewSnapshot
@@ -31,6 +34,43 @@ def get_published_ranks(views: ViewStates) -> VersionRanks:
 def get_committed_ranks(committed: ViewSnapshot) -> VersionRanks:
     records = sorted(committed.records.items())
     return {record.name: (build, record.version) for build, record in records if record.version}
+
+
+class CommittedViews(NamedTuple):
+    """What a confirmation needs of the committed records. It is small, since each is sent to a reader."""
+
+    ranks: VersionRanks
+    source_names: dict[str, tuple[str, ...]]
+    view_names: dict[int, str]
+    next_build: int
+
+    @staticmethod
+    def from_snapshot(committed: ViewSnapshot) -> "CommittedViews":
+        ranks, catalog = get_committed_ranks(committed), committed.catalog
+        return CommittedViews(
+            ranks,
+            {
+                name: list_published_sources(name, [committed.records[build]])
+                for name, (build, _) in ranks.items()
+            },
+            {definition.build: definition.name for definition in catalog.definitions},
+            catalog.next_build,
+        )
+
+    def withhold_outdated_views(self, views: ViewStates) -> ViewStates:
+        """Return `views` without the versions below `ranks` and the builds that have left the catalog."""
+        result = dict(views)
+        for name, state in views.items():
+            if not (snapshot_id := state.status.snapshot_id):
+                continue
+            if (snapshot_id.build, state.status.version or 0) < self.ranks.get(name, NO_RANK):
+                status = ViewStatus(name, None, (), LOADING_MESSAGE, unserved_sources=self.source_names[name])
+                result[name] = ViewState(status, state.table)
+            elif snapshot_id.build not in self.view_names and snapshot_id.build < self.next_build:
+                result[name] = ViewState(build_unserved_status(name, "starting", ()), state.table)
+                if name not in self.view_names.values():
+                    del result[name]
+        return result
 
 
 class UpperBoundWriter:
