@@ -1,6 +1,6 @@
 """Builds a table's key index from its segments, also in the background while versions are applied.
 
-Building takes about 300 ns a row. So a restarted node meanwhile finds deleted keys by scanning, at 2 ns a
+Building takes 60 to 300 ns a row. So a restarted node meanwhile finds deleted keys by scanning, at 4 ns a
 row, and a table that outgrows its index goes on using the old one.
 """
 
@@ -21,7 +21,7 @@ from crossfeed.serving.store.segments import MAX_SEGMENT_ROW_COUNT, ColumnSegmen
 from crossfeed.serving.store.words import NULL_WORD, Words
 
 _MAX_THREAD_COUNT = 12
-_FILTER_BITS_PER_KEY = 32
+_FILTER_BITS_PER_KEY, _MAX_FILTER_BIT_COUNT = 256, 2**25
 _MULTIPLIER = -0x61C8864680B583EB
 
 
@@ -137,9 +137,8 @@ def scan_for_keys(
     dictionary.append_rows(list(map(pa.array, keys)))
     for words in keys:
         hashes = (hashes + words) * _MULTIPLIER
-    is_set = np.zeros(
-        1 << (bit_count := max((_FILTER_BITS_PER_KEY * len(hashes)).bit_length(), 18)), np.bool_
-    )
+    bit_count = min(_FILTER_BITS_PER_KEY * len(hashes) + 8, _MAX_FILTER_BIT_COUNT).bit_length()
+    is_set = np.zeros(1 << bit_count, np.bool_)
     is_set[hashes.view(np.uint64) >> np.uint64(64 - bit_count)] = True
     bits = np.packbits(is_set, bitorder="little")
     return np.concatenate([np.empty(0, np.int64), *map_in_threads(scan_segment, segments, thread_count)])

@@ -193,11 +193,12 @@ def _shift_chunk(chunk: ColumnChunk, words: ColumnValues, new_words: ColumnValue
     shift = int(new_words[row]) - int(words[row])
     if max(abs(shift), abs(chunk.minimum), abs(chunk.maximum)) >= MAX_WORD // 2:
         return None
-    for end in (64, len(words)):
-        if not np.array_equal(
-            np.where(words[:end] == NULL_WORD, NULL_WORD, words[:end] + shift), new_words[:end]
-        ):
-            return None
+    if words[-1] != NULL_WORD and int(new_words[-1]) - int(words[-1]) != shift:
+        return None
+    if not np.array_equal(
+        np.where(words == NULL_WORD, NULL_WORD, words + shift) if shift else words, new_words
+    ):
+        return None
     compute_zones(new_words, zones := allocate_shared(chunk.zones.shape, np.int64))
     return WordChunk(chunk.buffer, zones, chunk.has_nulls, chunk.width)
 
