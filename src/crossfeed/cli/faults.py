@@ -56,6 +56,9 @@ def run_fault_test(
         Access, typer.Option(help="Unless auto, test two filtered views on this path of erp and tms.")
     ] = Access.AUTO,
     extra_views: Annotated[bool, typer.Option(help="Add three views of two sources each.")] = False,
+    group: Annotated[
+        bool, typer.Option(help="Add two layers of rollups, and run all views in one group.")
+    ] = False,
     analysts: AnalystCount = 0,
     mix: Mix = "fair",
     seed: Annotated[int, typer.Option(min=0, help="Seed of the data, the load and the faults.")] = 1,
@@ -95,6 +98,7 @@ def run_fault_test(
                 size=FreightSize(orders, shipments),
                 load=LoadRates(order_rate, shipment_rate, tiers=20, rates=0.5, fanout_interval_seconds=60),
                 extra_views=EXTRA_VIEWS if extra_views else {},
+                group_name="freight" if group else None,
                 analyst_count=analysts,
                 mix=mix if analysts else "basic",
                 checks="clients" if analysts else "history",

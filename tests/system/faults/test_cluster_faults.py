@@ -15,6 +15,7 @@ from crossfeed.testbed.faults.network import find_missing_prerequisite
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.runner.history import MAX_LAG_SECONDS
+from crossfeed.testbed.runner.scenario import EXTRA_VIEWS
 from crossfeed.testbed.servers.process import GuardedProcess
 from tests.waiting import wait_until
 
@@ -55,6 +56,12 @@ def test_crashes_and_pauses_change_no_answer(tmp_path):
     faults = ["pause:coordinator", "pause:capture-erp", "empty-disk:worker:0", "old-disk:gateway:0"]
     faults += ["kill:etcd:2", "kill:all-minio:2"]
     assert_correct(check_faults(tmp_path, faults), len(faults))
+
+
+def test_layered_group_keeps_common_positions_through_query_nodes(tmp_path):
+    faults = ["kill:coordinator", "empty-disk:worker:0", "kill:query:2", "kill:capture-tms:2"]
+    options = {"group_name": "freight", "extra_views": EXTRA_VIEWS, "query_shard_count": 2}
+    assert_correct(check_faults(tmp_path, faults, **options), len(faults))
 
 
 def test_partitions_change_no_answer(tmp_path):

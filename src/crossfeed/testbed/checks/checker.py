@@ -16,6 +16,7 @@ Every scenario has these checks:
 | `freshness` | The failover client sees every commit within the limit of the faults at that time. |
 | `true_lag` | No commit that a position lacks is older than `lag_seconds`, or than 10 s if it is `fresh`. |
 | `staleness` | While a source is unreachable, its views are stale, warn, answer and do not advance. |
+| `common_positions` | With a `group_name`, the views that are not stale have equal positions. |
 | `log_release` | PostgreSQL retains at most 120 s of WAL while it and the object store are reachable. |
 | `fault_effect` | A delayed log has been as late as the fault says. |
 | `recovery` | No node with a working disk exits, and every gateway becomes fresh again. |
@@ -51,6 +52,7 @@ from crossfeed.testbed.checks.freshness import (
 )
 from crossfeed.testbed.checks.reads import (
     check_availability,
+    check_common_positions,
     check_final_reads,
     check_generations,
     check_monotonic_reads,
@@ -133,6 +135,7 @@ def check_history(scenario: Scenario, history: History, oracle: BaseOracle) -> C
         *result.violations,
         *check_reported_lags(successful_reads, oracle.commits, history.faults),
         *check_statuses(successful_reads, history.faults),
+        *check_common_positions(successful_reads if scenario.group_name else ()),
         *check_delays(successful_reads, history.faults, oracle.commits),
         *(replace(item, message=f"export: {item.message}") for item in (export.violations if export else ())),
         *client_violations,

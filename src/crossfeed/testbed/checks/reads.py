@@ -23,6 +23,17 @@ def check_versions(reads: Sequence[Read]) -> Iterator[Violation]:
                 yield Violation.from_read("one_version", read, message)
 
 
+def check_common_positions(reads: Sequence[Read]) -> Iterator[Violation]:
+    """All views must be in one group."""
+    for read in reads:
+        first_rows: dict[SourceShard, PositionRow] = {}
+        for row in (row for row in read.rows if row.status != "stale"):
+            first = first_rows.setdefault(row.source_shard, row)
+            if (row.generation, row.position) != (first.generation, first.position):
+                message = f"{row.view_name} is at {row.position} of {row.source}, and {first.view_name} at "
+                yield Violation.from_read("common_positions", read, f"{message}{first.position}")
+
+
 def check_monotonic_reads(reads: Sequence[Read]) -> Iterator[Violation]:
     """`reads` are in the order of their completion. Reads that overlap in time may differ in any way."""
     highest: dict[tuple[str, SourceShard, str], tuple[tuple[int, ...], Read]] = {}

@@ -31,7 +31,7 @@ from crossfeed.testbed.runner.recorder import read_view_states
 from crossfeed.testbed.runner.report import Report, build_report
 from crossfeed.testbed.runner.resources import ResourceMonitor
 from crossfeed.testbed.runner.run import Run
-from crossfeed.testbed.runner.scenario import Scenario
+from crossfeed.testbed.runner.scenario import LAYERED_VIEWS, Scenario
 from crossfeed.testbed.servers import Server
 
 Phase = Literal["backfill", "steady", "compaction"]
@@ -111,6 +111,7 @@ def run_fault_test(
         extra_views = (LOOKUP_VIEWS if has_lookups else {}) | (
             _VIEW_WITHOUT_MONGODB if needs_second_view else {}
         )
+        extra_views |= LAYERED_VIEWS if scenario.group_name else {}
         scenario = replace(scenario, extra_views=extra_views | scenario.extra_views)
         environment = create_environment(
             scenario.size,
@@ -122,6 +123,7 @@ def run_fault_test(
             parent_directory=directory,
             report_progress=report_progress,
         )
+        environment.group_name = scenario.group_name
         resources.enter_context(environment)
         return _ClusterDeployment(scenario, environment, packet_filter).run_scenario(report_progress)
 

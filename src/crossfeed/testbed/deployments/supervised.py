@@ -111,6 +111,7 @@ def run_benchmark(
             for name, values in scenario.config_settings.items()
             if name not in environment.source_settings
         }
+        environment.group_name = scenario.group_name
         environment.write_config(format_sections(sections))
         if scenario.mongo_cpus:
             reserve_cpus({server.pid for server in environment.servers["tms"]}, scenario.mongo_cpus)

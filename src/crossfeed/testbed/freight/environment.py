@@ -99,6 +99,7 @@ class FreightEnvironment:
         servers: The servers of each networked source, by source name and shard index.
         proxies: The proxy of each server. The configuration uses them, and the load generator does not.
         views: SQL by view name. After a change to it or to `source_settings`, call `write_config`.
+        group_name: The `group` of all views, likewise.
     """
 
     def __init__(
@@ -125,6 +126,7 @@ class FreightEnvironment:
                 hint="The sources are erp, tms, crm and warehouse, and each needs at least 1 shard.",
             )
         self.views = {FREIGHT_VIEW_NAME: FREIGHT_VIEW_SQL, **(extra_views or {})}
+        self.group_name: str | None = None
         self.servers: dict[str, list[Server]] = {}
         self.proxies: dict[str, list[Proxy]] = {}
         self.source_settings = {
@@ -173,8 +175,8 @@ class FreightEnvironment:
             else:
                 urls[source] = list(map(Proxy.rewrite_url, proxies, urls[source]))
         storage = f"[storage]\nurl = {format_toml(str(self.storage_directory))}\n"
-        text = f"{storage}\n{format_sources_and_views(urls, self.views, settings)}\n{extra_toml}"
-        self.config_path.write_text(text, encoding="utf-8")
+        sections = format_sources_and_views(urls, self.views, settings, self.group_name)
+        self.config_path.write_text(f"{storage}\n{sections}\n{extra_toml}", encoding="utf-8")
 
     def get_request_counts(self, source: str) -> list[RequestCounts]:
         """Return what the pipeline has asked of each of the source's servers, and what was refused."""
@@ -265,6 +267,7 @@ def format_sources_and_views(
     urls: Mapping[str, list[str]],
     views: Mapping[str, str],
     settings: Mapping[str, Mapping[str, Any]] | None = None,
+    group_name: str | None = None,
 ) -> str:
     """Return these sections of a configuration file. `views` is SQL by name, and the others are by source."""
     sections = {}
@@ -280,6 +283,7 @@ def format_sources_and_views(
     text = _CONFIG_TEMPLATE.format_map(sections)
     for name, sql in views.items():
         text += f"\n[views.{format_toml(name)}]\nsql = {format_toml(sql)}\n"
+        text += f"group = {format_toml(group_name)}\n" if group_name else ""
     return text
 
 

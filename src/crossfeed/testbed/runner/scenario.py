@@ -18,6 +18,12 @@ EXTRA_VIEWS = {
     "FROM erp.orders o LEFT JOIN tms.shipments s ON s.order_id = o.order_id WHERE s._id IS NULL",
 }
 """The views that the option `--extra-views` adds."""
+LAYERED_VIEWS = {
+    "tier_totals": "SELECT tier, city, count(*) AS order_count, sum(amount) AS amount "
+    "FROM freight GROUP BY ALL",
+    "totals": "SELECT sum(order_count) AS order_count, sum(amount) AS amount FROM tier_totals",
+}
+"""The views that the option `--group` adds."""
 
 Count = Annotated[int, msgspec.Meta(ge=1)]
 Duration = Annotated[float, msgspec.Meta(gt=0)]
@@ -31,6 +37,7 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         load_during_backfill: Whether a further run of the load, which is not measured, covers the backfill.
         view_sql: The SQL of the view `freight`. By default that of `mix`, whose columns the analysts need.
         extra_views: Further views, as SQL by name. They are checked too.
+        group_name: The group of all views, whose positions must then be equal.
         checks: `versions` checks samples and one reader's positions, and disturbs a measurement least.
             `history` reads every gateway, and adds the promises about time and recovery. `clients` also
             checks the analysts' answers, `wait_for` and the sources' traffic. See `checks/checker.py`.
@@ -49,6 +56,7 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     seed: int = 1
     view_sql: str = ""
     extra_views: dict[str, str] = {}
+    group_name: str | None = None
     analyst_count: int = 0
     analyst_start_seconds: float = 0.0
     mix: MixName = "basic"

@@ -59,6 +59,6 @@ def run_size_sampling(
 
 
 def _list_pieces(storage: PipelineStorage) -> Layer:
-    records = read_view_snapshot(storage.metadata).records.values()
+    records = read_view_snapshot(storage.metadata).groups.values()
     manifests = (read_manifest(storage.objects, record.manifest) for record in records)
     return tuple(piece for manifest in manifests for layer in manifest.layers for piece in layer)

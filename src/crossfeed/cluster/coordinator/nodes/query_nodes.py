@@ -149,9 +149,8 @@ class QueryNodeCoordinator:
         if awaited and (not applied or any(loaded)):
             return
         for target in applied:
-            if (served := self._served.get(target.name)) is None or get_served_rank(served) < get_served_rank(
-                target
-            ):
+            served = self._served.get(target.name)
+            if served is None or get_served_rank(served) < get_served_rank(target):
                 self._served[target.name] = target
                 _logger.debug("view %r serves version %d", target.name, target.version)
         for record in committed:
@@ -169,13 +168,12 @@ class QueryNodeCoordinator:
         self._written = {name: item for name, item in self._written.items() if name in view_names}
         values: dict[str, ViewRecord | ServedGroup] = {}
         for name, record in self._served.items():
-            if (written := self._written.get(name)) and get_served_rank(record) < get_served_rank(written):
-                continue
-            self._written[name] = record
-            if record.shared_group:
+            written = self._written.get(name, record)
+            self._written[name] = newest = max(record, written, key=get_served_rank)
+            if not record.shared_group:
+                values[get_served_key(name)] = record  # `_write_record` keeps a later one.
+            elif newest is record:
                 groups[record.shared_group][name] = record
-            else:
-                values[get_served_key(name)] = record
         values |= {
             f"{SERVED_GROUP_PREFIX}{g}": ServedGroup(self._epoch, items) for g, items in groups.items()
         }
