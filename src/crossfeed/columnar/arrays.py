@@ -26,6 +26,17 @@ _DTYPES_BY_BIT_WIDTH = {
 }
 
 
+def widen_decimals(values: pa.Array, target_type: pa.DataType) -> pa.Array:
+    """Return `values` in a type whose cast to `target_type` raises on an overflow.
+
+    Arrow's safe cast of a decimal to a larger scale can wrap around, unless its width holds the product.
+    """
+    is_decimal = pa.types.is_decimal(values.type) and pa.types.is_decimal(target_type)
+    if is_decimal and target_type.scale > values.type.scale:
+        return values.cast(pa.decimal256(76, target_type.scale))
+    return values
+
+
 def get_array(table: pa.Table, name: str) -> pa.Array:
     """Return the column `name` as one contiguous array."""
     column = table.column(name)

@@ -86,6 +86,16 @@ def test_change_in_a_large_partition_reads_only_nearby_rows(value, max_row_count
     assert max(row_counts, default=0) <= max_row_count
 
 
+@pytest.mark.parametrize("condition", ["u.seen::DATE <= t.seen", "u.seen::TIME <= t.seen::TIME"])
+@pytest.mark.parametrize("query", ["SELECT max(u.seen) {}", "SELECT u.seen {} ORDER BY u.seen DESC LIMIT 1"])
+def test_latest_row_under_a_comparison_of_casts(query, condition):
+    rows = "VALUES (1, '2024-01-01 12:00'), (2, '2024-01-02 09:00')"
+    tables = LiteralTables(t=("id BIGINT; seen TIMESTAMP", 100, rows))
+    subquery = query.format(f"FROM db.t u WHERE u.id // 9 = t.id // 9 AND {condition}")
+    sql = f"SELECT id, ({subquery}) AS x FROM db.t"
+    assert count_view_rows(tables.load_view(sql)) == tables.compute_expected_rows(sql)
+
+
 def test_running_sum_of_doubles_is_rounded_once():
     values = [0.1, 0.2, 0.3, 1e17, -1e17, -0.6, 1e-30, 1e300, -1e300, math.inf, -math.inf]
     rows = ", ".join(f"({index}, '{value}'::DOUBLE)" for index, value in enumerate(values))

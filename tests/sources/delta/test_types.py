@@ -96,6 +96,11 @@ def test_int96_timestamp_outside_the_nanosecond_range(lake):
             {"stored": pa.array([b"a", b"\xff"]).view(pa.string())},
             [("a", None), (None, CellError.INVALID_UTF8)],
         ),
+        (
+            "decimal(38,28)",
+            {"stored": pa.array([Decimal("5155525310426098.055685211"), 1], pa.decimal128(25, 9))},
+            [(None, CellError.OUT_OF_RANGE), (1, None)],
+        ),
         ("long", {"partition": "__HIVE_DEFAULT_PARTITION__"}, [(None, CellError.INVALID_TEXT)] * 2),
     ],
 )

@@ -5,6 +5,7 @@ equality on that time. That is all that `ORDER BY time DESC LIMIT 1`, `max(time)
 aggregates are first computed as running ones over the right rows, and are then read at that time.
 """
 
+import re
 from collections.abc import Callable, Sequence, Set
 from dataclasses import replace
 
@@ -38,6 +39,11 @@ MATCHES_SUBQUERIES = True
 """Without it, subqueries test all pairs. Tests compare the two."""
 
 _RUNNING_FUNCTIONS = ("count", "sum", "avg", "min", "max")
+_ORDERED_FAMILIES = (
+    r"U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DECIMAL\([\d,]+\)|FLOAT|DOUBLE",
+    "DATE|TIMESTAMP[A-Z_ ]*",
+)
+"""A cast within one of these patterns keeps the order. Others may not, as from `TIMESTAMP` to `TIME`."""
 
 
 def find_correlated_match(block: Block, enclosing: Block, read: Set[Variable]) -> AsOfRequest | None:
@@ -83,13 +89,15 @@ def needs_only_nearest(state: QueryState, select: Node, items: Sequence[Node], m
     times = [right for _, right in match.times]
 
     def is_time(node: Node, time: Scalar) -> bool:
-        """A cast between types other than text keeps the order."""
         try:
             value = state.bind_value(node).value
         except ConfigError:
             return False
-        forms = value, cast_scalar(value, time.type)
-        return value.type not in ("VARCHAR", "JSON") and get_identity(time) in map(get_identity, forms)
+        if any(
+            re.fullmatch(item, value.type) and re.fullmatch(item, time.type) for item in _ORDERED_FAMILIES
+        ):
+            return get_identity(time) in map(get_identity, (value, cast_scalar(value, time.type)))
+        return get_identity(time) == get_identity(value)
 
     parts = [part for item in items for part in iterate_expression(item)]
     if has_only_aggregates(select, items):

@@ -7,6 +7,7 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from crossfeed.columnar.arrays import widen_decimals
 from crossfeed.serving.planning.plan import MergedColumn
 from crossfeed.serving.wire.encoding import format_decimals
 
@@ -45,9 +46,7 @@ def cast_values(values: pa.Array, arrow_type: pa.DataType) -> pa.Array:
         require(texts is not None and values.type.scale < values.type.precision)  # DuckDB omits the zero.
         return texts
     require(is_exact_number(arrow_type))
-    if (scale := getattr(arrow_type, "scale", 0)) > values.type.scale:
-        values = values.cast(pa.decimal256(76, scale))  # In 128 bits, Arrow can miss an overflow.
-    return values.cast(arrow_type)
+    return widen_decimals(values, arrow_type).cast(arrow_type)
 
 
 def merge_groups(columns: Mapping[str, pa.Array], merge: Sequence[MergedColumn]) -> dict[str, pa.Array]:

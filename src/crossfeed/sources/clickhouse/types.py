@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import pyarrow as pa
 from clickhouse_connect.datatypes.registry import parse_name
 
+from crossfeed.columnar.arrays import widen_decimals
 from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.error_cells import Cells, convert_cells
 from crossfeed.sources.nested_values import format_cells
@@ -71,7 +72,7 @@ class TypeMapping:
         return format_cells(cells, self.sql_type) if pa.types.is_nested(self.arrow_type) else cells
 
     def _cast_values(self, values: pa.Array) -> pa.Array:
-        values = values.cast(self.first_cast_type).cast(self.arrow_type)
+        values = widen_decimals(values, self.first_cast_type).cast(self.first_cast_type).cast(self.arrow_type)
         values.validate(full=True)  # The server does not enforce a Decimal's precision.
         return values
 

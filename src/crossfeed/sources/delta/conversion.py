@@ -6,6 +6,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from crossfeed.columnar.arrays import widen_decimals
 from crossfeed.model.cell_errors import CellError
 from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.delta.partition_times import resolve_partition_text
@@ -56,6 +57,7 @@ def _cast_values(values: pa.Array, column: DeltaColumn) -> pa.Array:
     # A Delta timestamp has microseconds, whatever unit its file uses.
     if pa.types.is_timestamp(values.type) and values.type.unit == "ns" != column.physical_type.unit:
         values = pc.floor_temporal(values, unit="microsecond")
+    values = widen_decimals(values, column.physical_type)
     values = values.cast(options=pc.CastOptions(column.physical_type, allow_time_truncate=True))
     return values if values.type == column.logical_type else values.view(column.logical_type)
 
