@@ -64,9 +64,15 @@ HELD_OUT = {
     "tariffs": "SELECT status, sum(item_count * rate) AS total FROM base GROUP BY ALL",
     "yearly": "SELECT year(m) AS y, sum(s) AS total FROM monthly GROUP BY ALL",
 }
+# The condition keeps the rates from being a dimension, so a rate card rewrites a row for every order.
+REWRITE = {
+    "priced": """SELECT order_id, amount * rate AS price
+    FROM erp.orders LEFT JOIN warehouse.rates ON carrier_id = item_count AND amount + rate > 0"""
+}
 VIEW_SETS = {
     "freight": FREIGHT,
     "cost": COST,
+    "rewrite": REWRITE,
     "joins": JOINS,
     "aggregates": FREIGHT | AGGREGATES,
     "twenty": JOINS | AGGREGATES,

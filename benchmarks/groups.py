@@ -10,11 +10,14 @@ import os
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import numpy as np
+import psutil
 from group_views import VIEW_SETS
 
+from crossfeed.columnar.allocators import release_free_memory, start_releasing_free_memory
 from crossfeed.columnar.arena import set_arena_directory
 from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.joins.fill import ALL_ROWS, NO_ROWS, Fill
@@ -139,12 +142,23 @@ def time_changes(group):
     )
 
 
+def measure_anonymous_memory():
+    memory = psutil.Process().memory_info()
+    return memory.rss - memory.shared
+
+
 def time_fan_outs(group):
     for name, keys in (("tiers", np.array([LARGE_CUSTOMER_ID])), ("rates", np.arange(SIZE.rates))) * 2:
         table, group.cpu_seconds = group.tables[name], 0
         table.codes[keys, 0] = (table.codes[keys, 0] + 1) % (2 if name == "tiers" else 10_000)
-        group.run_step({name: Changes.from_rows(table.render_rows(keys))})
-        print(f"{name}: {group.cpu_seconds:.2f} s")
+        release_free_memory()
+        sizes = [measure_anonymous_memory()]
+        with ThreadPoolExecutor(1) as executor:
+            step = executor.submit(group.run_step, {name: Changes.from_rows(table.render_rows(keys))})
+            while not wait([step], 0.02).done:
+                sizes.append(measure_anonymous_memory())
+        step.result()
+        print(f"{name}: {group.cpu_seconds:.2f} s, {(max(sizes) - sizes[0]) / 1e6:.0f} MB more memory")
 
 
 def time_addition(group, plan):
@@ -175,4 +189,5 @@ def run_benchmark():
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as directory:
         set_arena_directory(Path(directory))
+        start_releasing_free_memory()
         run_benchmark()

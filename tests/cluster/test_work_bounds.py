@@ -56,14 +56,6 @@ def test_reply_to_a_lookup_of_one_key_is_no_larger_than_a_step():
     assert reply_size <= STEP_SIZE_PER_RANGE
 
 
-@expect_failure("a step that adds rows to a join's right side is not split")
-def test_backfill_step_holds_a_bounded_part_of_a_large_join_result(monkeypatch):
-    monkeypatch.setattr("crossfeed.engine.relations.relation._MAX_BATCH_PAIR_COUNT", 1000)
-    view = RatedOrders(NON_DIMENSION_SQL)
-    view.apply_rows("orders", [(key, 1, key) for key in range(100)])
-    assert view.apply_rows("rates", [(key, 2, "gold", 1) for key in range(100)]) <= 1000
-
-
 @expect_failure("only the changes of a dimension avoid rewriting the rows that they join")
 def test_change_that_fans_out_rewrites_no_view_row():
     view = RatedOrders(NON_DIMENSION_SQL)

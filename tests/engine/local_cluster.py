@@ -4,12 +4,13 @@ import itertools
 
 import pyarrow as pa
 
+from crossfeed.config.pipeline import DEFAULT_STEP_MEMORY_BYTES
 from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.flat_view import FlatView
 from crossfeed.engine.local_steps import run_local_step
 from crossfeed.engine.relations.layout import build_layout, build_stored_view
 from crossfeed.engine.relations.relation import UNCHANGED
-from crossfeed.engine.step import DEFAULT_MEMORY_LIMIT, Step
+from crossfeed.engine.step import Step
 from crossfeed.model.deltas import Delta, get_key_names
 from crossfeed.model.hot_keys import advance_hot_keys
 from crossfeed.model.partitions import PARTITION_COLUMN, split_partitions
@@ -25,7 +26,7 @@ class LocalCluster:
         self.dataflows = [Dataflow([plan], ranges, index) for index in range(worker_count)]
         self.stored_view = build_stored_view(plan)
         self.hot_key_row_count = hot_key_row_count
-        self.memory_limit = DEFAULT_MEMORY_LIMIT
+        self.memory_limit = DEFAULT_STEP_MEMORY_BYTES
         layouts = self.dataflows[0].layouts
         self.stored = {
             item.name: layouts[item.name].schema.empty_table() for item in self.stored_view.relations

@@ -29,7 +29,7 @@ def stability(request, monkeypatch):
 @pytest.mark.parametrize("seed", range(6 * SEED_COUNT))
 def test_random_view_is_exact_in_batches_of_a_few_rows(seed, stability, monkeypatch):
     random = Random(f"bounded {seed}")
-    monkeypatch.setattr(local_cluster, "DEFAULT_MEMORY_LIMIT", random.choice([1000, 3000]))
+    monkeypatch.setattr(local_cluster, "DEFAULT_STEP_MEMORY_BYTES", random.choice([1000, 3000]))
     view = RandomView(random, 0.4, generate_views(random) if seed % 2 else None, extra_value_count=2)
     check_through_faults(view, random, 6)
 
@@ -37,7 +37,7 @@ def test_random_view_is_exact_in_batches_of_a_few_rows(seed, stability, monkeypa
 @pytest.mark.parametrize("seed", range(4 * SEED_COUNT))
 def test_chain_of_joins_is_exact_in_batches(seed, stability, monkeypatch):
     random = Random(f"chain {seed}")
-    monkeypatch.setattr(local_cluster, "DEFAULT_MEMORY_LIMIT", 12_000)
+    monkeypatch.setattr(local_cluster, "DEFAULT_STEP_MEMORY_BYTES", 12_000)
     check_view(build_sql(random.choices(["JOIN", "LEFT JOIN"], k=3), random), [1000] * 5, random)
 
 

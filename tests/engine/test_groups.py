@@ -5,6 +5,7 @@ from random import Random
 import pyarrow as pa
 import pytest
 
+from crossfeed.engine.joins.delta_join import DeltaJoin
 from crossfeed.model.changes import Changes
 from crossfeed.planner.groups import create_group
 from crossfeed.planner.planner import plan_view
@@ -39,6 +40,11 @@ class RandomGroup:
             (left, right), join = random.sample(list(self.tables), 2), random.choice(["", "LEFT"])
             sql = f"SELECT a.id, b.id AS other FROM db.{left} a {join} JOIN db.{right} b ON a.k = b.k"
             view_sql = {"result": sql}
+        elif kind == "columns":  # These need the same stages with different columns.
+            first, second = random.sample(["a.n", "a.name", "b.d", "b.name", "b.n", "c.d", "c.raw"], 2)
+            items = f"{first} AS x, " + random.choice([f"{second} AS y", f"count({second}) AS y"])
+            joins = "db.t0 a LEFT JOIN db.t1 b ON b.k = a.k JOIN db.t2 c ON c.n = b.n"
+            view_sql = {"result": f"SELECT {items} FROM {joins}" + " GROUP BY ALL" * ("count" in items)}
         elif kind == "listed":
             view_sql = {"result": random.choice(list(VIEWS.values()))}
         elif kind == "nested":
@@ -93,8 +99,12 @@ class RandomGroup:
 
 @pytest.mark.parametrize(
     ("kinds", "hot_key_row_counts"),
-    [(["join", "listed", "nested", "copy", "copy", "layer"], [1, 2, 10**9]), (["pair"], [1, 2])],
-    ids=["any", "hot_keys"],
+    [
+        (["join", "listed", "nested", "copy", "copy", "layer"], [1, 2, 10**9]),
+        (["pair"], [1, 2]),
+        (["columns"], [2, 10**9]),
+    ],
+    ids=["any", "hot_keys", "columns"],
 )
 @pytest.mark.parametrize("seed", range(10 * SEED_COUNT))
 def test_views_are_exact_while_others_join_and_leave(seed, kinds, hot_key_row_counts):
@@ -121,3 +131,45 @@ def test_group_has_one_mirror_of_a_table_and_one_copy_of_an_equal_stage():
     first, second = create_group([plan_sql(sql.format(name)) for name in ("amount", "customer_id")])
     assert first.mirrors == second.mirrors
     assert first.stages[:-1] == second.stages[:-1] != () and first.view.name != second.view.name
+
+
+def test_views_with_other_columns_share_a_stage_and_one_search_for_tuples(monkeypatch):
+    def record_search(join, right, search):
+        searches.append(search.is_added)
+        return compute_changed(join, right, search)
+
+    sql = "SELECT o.{}, s.{} FROM erp.orders o LEFT JOIN tms.shipments s USING (order_id)"
+    plans = {column: plan_sql(sql.format("amount", column)) for column in ("city", "carrier_id")}
+    cluster, searches, compute_changed = GroupCluster(plans, 1), [], DeltaJoin._compute_changed
+    cluster.add_view("status", plan_sql(sql.format("amount", "city")))
+    assert len({plan.stages[:-1] for plan in cluster.plans.values()}) == 1
+    cluster.drop_view("status")
+    monkeypatch.setattr(DeltaJoin, "_compute_changed", record_search)
+    cluster.run_step(build_changes(cluster, "orders", order_id=1, amount=5))
+    assert sorted(searches) == [False, True]
+
+
+def test_view_whose_columns_did_not_change_writes_nothing():
+    def list_written_names(**values):
+        before = dict(cluster.stored)
+        cluster.run_step(build_changes(cluster, "orders", order_id=1, **values))
+        return [
+            name
+            for name, plan in cluster.plans.items()
+            if cluster.stored[plan.view.name] is not before[plan.view.name]
+        ]
+
+    views = {
+        "amounts": "SELECT order_id, amount FROM erp.orders WHERE amount > 0",
+        "statuses": "SELECT order_id, upper(status) AS status FROM erp.orders WHERE lower(status) <> ''",
+        "total": "SELECT sum(amount) AS total FROM erp.orders",
+    }
+    cluster = GroupCluster({name: plan_sql(sql) for name, sql in views.items()}, 2)
+    assert list_written_names(amount=5, status="new") == ["amounts", "statuses", "total"]
+    assert list_written_names(amount=5, status="paid") == ["statuses"]
+    assert list_written_names(amount=6, status="paid") == ["amounts", "total"]
+
+
+def build_changes(cluster, table_name, **values):
+    [mirror] = (item for item in cluster.list_mirrors() if item.table.name == table_name)
+    return {(mirror.name, 0): Changes.from_rows(pa.Table.from_pylist([values], mirror.table.arrow_schema))}

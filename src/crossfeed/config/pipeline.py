@@ -19,6 +19,7 @@ from crossfeed.model.names import MAX_IDENTIFIER_BYTES, truncate_identifier
 
 SECRET_VARIABLE = "CROSSFEED_CLUSTER_SECRET"
 METADATA_FILE_NAME = "metadata.sqlite3"
+DEFAULT_STEP_MEMORY_BYTES = 256 << 20
 _DEFAULT_VERSION_INTERVAL = 0.2
 _TARGET_SEGMENT_CHANGE_COUNT = 500
 _MIN_SEGMENT_FACTOR, _MAX_SEGMENT_FACTOR = 0.6, 1.25
@@ -116,6 +117,7 @@ class ClusterConfig(Section):
         version_interval_seconds: The shortest time between two versions of a view.
         hot_key_rows: The rows from which those of one join key are spread over all workers, where a table is
             partitioned by that key (journal/decisions/engine/hot-keys.md).
+        step_memory_bytes: The size from which a worker processes the rows of a step in batches.
     """
 
     secret: SecretStr | None = None
@@ -128,6 +130,7 @@ class ClusterConfig(Section):
     shrink_delay_seconds: float = Field(default=300.0, ge=0)
     version_interval_seconds: float = Field(default=_DEFAULT_VERSION_INTERVAL, ge=0.01, le=30)
     hot_key_rows: int = Field(default=100_000, ge=1, le=10**12)
+    step_memory_bytes: int = Field(default=DEFAULT_STEP_MEMORY_BYTES, ge=64 << 10, le=8 << 30)
 
     @model_validator(mode="after")
     def check_tls_files(self) -> Self:

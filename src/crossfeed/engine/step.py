@@ -8,6 +8,7 @@ import numpy as np
 
 from crossfeed.columnar.arrays import Indexes
 from crossfeed.columnar.indexed_table import NO_LIMIT, IndexedTable
+from crossfeed.config.pipeline import DEFAULT_STEP_MEMORY_BYTES
 from crossfeed.engine.distribution.routing import Channel, Router
 from crossfeed.engine.joins.fill import Fill
 from crossfeed.engine.joins.tuples import Tuples
@@ -18,7 +19,6 @@ from crossfeed.model.deltas import Delta
 from crossfeed.model.hot_keys import HotKeyReport, HotKeys
 from crossfeed.model.row_errors import ViewErrors
 
-DEFAULT_MEMORY_LIMIT = 256 << 20
 # A row of a batch has slots, hashes and group ids. Its columns are read, evaluated and sent.
 _FIXED_SIZE_PER_ROW, _COPIES_PER_ROW = 160, 3
 # Cached columns take several times the memory of the shared slots that they belong to.
@@ -53,9 +53,8 @@ class Step:
     hot_keys: dict[str, HotKeys] = field(default_factory=dict)
     hot_key_row_count: int = NO_LIMIT
     is_relayed: bool = False
-    max_join_growth: int | None = None
     fills: dict[str, Fill] = field(default_factory=dict)
-    memory_limit: int = DEFAULT_MEMORY_LIMIT
+    memory_limit: int = DEFAULT_STEP_MEMORY_BYTES
     inexact_mirrors: frozenset[str] = frozenset()
 
     def is_mirror_exact(self, name: str) -> bool:

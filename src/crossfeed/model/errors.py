@@ -64,10 +64,6 @@ class TableAlteredError(TransientError):
     """After DDL, a table cannot be read in a lookup's snapshot, or in any earlier one."""
 
 
-class StepTooLargeError(TransientError):
-    """A join has more results than its step allows. Steps with a part of the input may succeed."""
-
-
 class LocalDiskError(TransientError):
     """This node cannot write to its own disk. Another node may be able to do the work."""
 

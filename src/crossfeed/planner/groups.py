@@ -11,13 +11,15 @@ from msgspec.structs import replace
 from crossfeed.model.operations import Operation
 from crossfeed.model.plan import Mirror, Plan, Stage
 from crossfeed.planner.emit import make_unique_name
+from crossfeed.planner.shared_stages import SharedStages, list_widenable_stages, widen_stages
 
 
 def extend_group(running: Sequence[Plan], added: Sequence[Plan], name_suffix: str = "") -> list[Plan]:
     """Return `added` with the names that they have beside `running`, whose relations stay as they are.
 
-    Equal stages are shared. So are full mirrors, and the `added` plans get one for each table whose columns
-    no running mirror has. New names contain `name_suffix`. A plan in `running` may have no stages.
+    Stages that differ only in their columns are shared. So are full mirrors, and the `added` plans get one
+    for each table whose columns no running mirror has. New names contain `name_suffix`. A plan in `running`
+    may have no stages.
     """
     old_mirrors = [mirror for plan in running for mirror in plan.mirrors]
     mirrors: list[Mirror] = []
@@ -30,10 +32,14 @@ def extend_group(running: Sequence[Plan], added: Sequence[Plan], name_suffix: st
         else:
             used_names = [item.name for item in (*old_mirrors, *mirrors)]
             mirrors.append(replace(mirror, name=make_unique_name(mirror.name + name_suffix, used_names)))
-    group = list(running)
-    for plan in added:
-        group.append(_rename_relations(plan, mirrors + old_mirrors, group, bool(running), name_suffix))
-    return group[len(running) :]
+    old_names = {stage.name for plan in running for stage in plan.stages}
+    while True:  # Stages that become equal may let those which read them be widened in turn.
+        group = list(running)
+        for plan in added:
+            group.append(_rename_relations(plan, mirrors + old_mirrors, group, bool(running), name_suffix))
+        if (widened := widen_stages(added, group[len(running) :], old_names)) == list(added):
+            return group[len(running) :]
+        added = widened
 
 
 def create_group(plans: Sequence[Plan]) -> list[Plan]:
@@ -69,7 +75,7 @@ def _can_share_rows(first: Mirror, second: Mirror) -> bool:
 def _rename_relations(
     plan: Plan, mirrors: Sequence[Mirror], group: Sequence[Plan], is_running: bool, name_suffix: str
 ) -> Plan:
-    shared_stages = {replace(stage, name=""): stage.name for other in group for stage in other.stages[:-1]}
+    shared_stages, widenable = SharedStages(group), list_widenable_stages(plan)
     used_names = {item.name for item in mirrors}
     used_names.update(item.name for other in group for item in (*other.mirrors, *other.stages))
     names: dict[str, str] = {}
@@ -87,11 +93,16 @@ def _rename_relations(
     private_names: set[str] = {plan.view.name}
     while True:
         names = {old.name: new.name for old, new in zip(plan.mirrors, own_mirrors, strict=True)}
-        new_stages = []
+        new_stages, found = [], {}
         for stage in plan.stages:
-            shared_name = None if stage.name in private_names else shared_stages.get(rename_inputs(stage))
-            names[stage.name] = shared_name or ""
-            new_stages += [] if shared_name else [stage]
+            is_private = stage.name in private_names
+            if not is_private and (
+                shared := shared_stages.find_stage(rename_inputs(stage), stage in widenable)
+            ):
+                found[stage.name], names[stage.name] = shared, shared.name
+            else:
+                names[stage.name] = ""
+                new_stages.append(stage)
         if not is_running or private_names >= (inputs := set(_list_operation_inputs(new_stages))):
             break
         private_names |= inputs
@@ -105,7 +116,7 @@ def _rename_relations(
             )
             for item in own_mirrors
         ),
-        stages=tuple(replace(rename_inputs(stage), name=names[stage.name]) for stage in plan.stages),
+        stages=tuple(found.get(s.name) or replace(rename_inputs(s), name=names[s.name]) for s in plan.stages),
     )
 
 

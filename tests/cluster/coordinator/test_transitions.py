@@ -67,6 +67,14 @@ def test_transient_error_is_shown_only_once_it_has_lasted():
     assert state.record_success().record_delay("fourth", 10.0).error is None
 
 
+def test_step_memory_is_halved_for_each_lost_worker_until_a_version_succeeds():
+    state, sizes = BuildState(), []
+    for _ in range(6):
+        sizes.append(state.get_step_memory(256))
+        state = state.record_lost_worker().record_transient_error("lost", False, 0.0)
+    assert sizes == [256, 128, 64, 32, 16, 16] and state.record_success().get_step_memory(256) == 256
+
+
 def test_data_error_escalates_from_consolidation_to_repairs_with_growing_delays():
     assert not BuildState().is_repair_due(0.0)
     state, delay = BuildState().record_data_error("cause", 2.0)

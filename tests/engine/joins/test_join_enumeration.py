@@ -94,6 +94,6 @@ def test_random_chain_stays_exact(seed):
 @pytest.mark.parametrize("seed", range(60, 66))
 def test_result_does_not_depend_on_the_batch_size(seed, monkeypatch):
     monkeypatch.setattr("crossfeed.engine.relations.relation._MAX_BATCH_PAIR_COUNT", 400)
-    monkeypatch.setattr("tests.engine.local_cluster.DEFAULT_MEMORY_LIMIT", 20_000)  # About 50 tuples.
+    monkeypatch.setattr("tests.engine.local_cluster.DEFAULT_STEP_MEMORY_BYTES", 20_000)  # About 50 tuples.
     monkeypatch.setattr("crossfeed.engine.joins.delta_join._MAX_UNFILTERED_FAN_OUT", 0)
     test_random_chain_stays_exact(seed)

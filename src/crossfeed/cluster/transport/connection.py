@@ -15,7 +15,6 @@ from crossfeed.model.addresses import Address
 from crossfeed.model.errors import (
     CrossfeedError,
     DataError,
-    StepTooLargeError,
     TableAlteredError,
     TransientError,
     UnreadableObjectError,
@@ -101,8 +100,6 @@ class Connection:
                 raise PeerUnreachableError(reply.message, reply.unreachable_peer)
             if reply.unreadable_object_name:
                 raise UnreadableObjectError(reply.message, reply.unreadable_object_name)
-            if reply.is_step_too_large:
-                raise StepTooLargeError(reply.message)
             if reply.is_table_altered:
                 raise TableAlteredError(reply.message)
             raise (DataError if reply.is_data_error else TransientError)(reply.message)
@@ -186,13 +183,11 @@ class Connection:
         except CrossfeedError as error:
             address = error.address if isinstance(error, PeerUnreachableError) else None
             object_name = error.object_name if isinstance(error, UnreadableObjectError) else ""
-            is_too_large = isinstance(error, StepTooLargeError)
             reply = Failure(
                 str(error),
                 isinstance(error, DataError),
                 address,
                 object_name,
-                is_too_large,
                 isinstance(error, TableAlteredError),
             )
         except Exception as error:

@@ -66,7 +66,6 @@ class Failure(_Message, frozen=True):
     is_data_error: bool
     unreachable_peer: Address | None = None
     unreadable_object_name: str = ""
-    is_step_too_large: bool = False
     is_table_altered: bool = False
 
 
@@ -375,7 +374,6 @@ class RunStep(_Message, frozen=True):
         lookup_targets: By mirror name, for the range that makes its lookups.
         committed_sequence: That of the newest committed manifest, if `base` is not committed yet.
         max_deferred_size: The largest share of a layer that the range may leave to the sender to write.
-        row_slice: An index and a count of equal slices. Only that slice of each of `reads` is the input.
         plan_revision: That of the plans which the replica must have.
         narrowed_tables: By the name of a mirror, the columns that are still captured. The others become NULL.
     """
@@ -391,7 +389,6 @@ class RunStep(_Message, frozen=True):
     lookup_targets: dict[str, LookupTarget] = {}
     committed_sequence: int | None = None
     max_deferred_size: int = 0
-    row_slice: tuple[int, int] | None = None
     plan_revision: int = 0
     narrowed_tables: dict[str, TableSchema] = {}
 

@@ -33,11 +33,6 @@ from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_mani
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 
 
-def _slice_changes(changes: Changes, index: int, count: int) -> Changes:
-    assert not (changes.truncate or changes.range_deletes)
-    return changes.take(np.arange(len(changes) * index // count, len(changes) * (index + 1) // count))
-
-
 class Replica:
     """One partition range of a group. For use by one thread at a time.
 
@@ -162,25 +157,30 @@ class Replica:
             self._end_version(ManifestRef(request.target.sequence, ""))
             self._commit_versions(request.target.sequence)
         self._open_version = None
-        lookups = StepLookups(request.lookup_targets)
-        result = yield from lookups.serve(self._dataflow.run_step(request.step, self._read_inputs(request)))
-
         name = request.attempt.get_object_name(self._id.build, f"{request.step_index}-{self._id.range_index}")
         replicated_names = [name for name, item in self._dataflow.layouts.items() if item.is_replicated]
         writer_index = request.attempt.number + self._id.range_index
         writer = LayerWriter(self._store, name, self._range, replicated_names, writer_index)
-        writer.add_deltas(result.deltas)
+        lookups = StepLookups(request.lookup_targets)
+        totals: dict[str, np.ndarray] = defaultdict(lambda: np.zeros(3, np.int64))
+
+        def write_delta(name: str, delta: Delta) -> None:
+            writer.add_deltas({name: delta})
+            if self._dataflow.layouts[name].table:
+                totals[name] += delta.inserted.num_rows, delta.inserted.nbytes, delta.deleted.num_rows
+
+        run = self._dataflow.run_step(request.step, self._read_inputs(request), write_delta)
+        result = yield from lookups.serve(run)
         mirrors = {
             name: MirrorActivity(
-                delta.inserted.num_rows,
-                delta.inserted.nbytes,
-                delta.deleted.num_rows,
+                inserted_count,
+                inserted_size,
+                deleted_count,
                 result.lookups[name] + lookups.totals[name] if name in result.lookups else None,
                 lookups.next_page_tokens[name],
             )
-            for name in {*result.deltas, *result.lookups}
-            if self._dataflow.layouts[name].table
-            for delta in [result.deltas.get(name) or Delta.from_tables([], [])]
+            for name in {*totals, *result.lookups}
+            for inserted_count, inserted_size, deleted_count in [totals[name].tolist()]
         }
         with record_wait("object writes"):
             share, data = writer.finish_or_defer(request.max_deferred_size)
@@ -206,8 +206,6 @@ class Replica:
         extents = [extent for _, extent in request.reads]
         with record_wait("object reads"):
             all_changes = self._segments.read_parts(extents)
-        if request.row_slice:
-            all_changes = [_slice_changes(changes, *request.row_slice) for changes in all_changes]
         for (channel, _), changes in zip(request.reads, all_changes, strict=True):
             table = self._dataflow.layouts[channel[0]].table
             assert table is not None

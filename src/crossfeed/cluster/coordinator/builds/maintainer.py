@@ -39,7 +39,6 @@ from crossfeed.model.errors import (
     CrossfeedError,
     DataError,
     FencedError,
-    StepTooLargeError,
     TransientError,
     UnreadableObjectError,
 )
@@ -158,9 +157,6 @@ class GroupMaintainer:
             except DataError as error:
                 self._state, delay = self._state.record_data_error(str(error), time.monotonic() - started_at)
                 await asyncio.sleep(delay)
-            except StepTooLargeError as error:
-                _logger.info("view %r splits a backfill step, because %s", self.store.name, error)
-                self._state = self._state.record_split()
             except TransientError as error:
                 self._handle_transient_error(error)
                 await self._recover_lost_object(error)
@@ -259,7 +255,10 @@ class GroupMaintainer:
         try:
             has_changed = await self._commit_version(planned, runners, inputs.stop_causes)
             return await self._publish_builds(planned, inputs) or has_changed
-        except TransientError:
+        except TransientError as error:
+            is_lost = isinstance(error, PeerUnreachableError) and not isinstance(error, SlowWorkerError)
+            if is_lost or any(runner.worker.connection.closed.is_set() for runner in runners):
+                self._state = self._state.record_lost_worker()
             for build in inputs.schedulers:
                 if (failed := planned.record.mirror_sets[build]).partial_mirrors:
                     await self._handle_lookup_failure(self.planner.mirror_sets[build], failed, now)

@@ -19,6 +19,7 @@ from crossfeed.model.positions import LogOffset
 from crossfeed.storage.records import Cursor, GroupRecord, ShardId, ViewDefinition, ViewRecord
 
 _DATA_ERROR_RETRY_DELAY = 3.0
+_MAX_HALVING_COUNT = 4
 _DELAY_REPORT_SECONDS = 10.0
 _MAX_EXPIRED_HISTORY_COUNT = 3
 _FIRST_REPAIR_DELAY, _MAX_REPAIR_DELAY = 60.0, 3600.0
@@ -33,7 +34,7 @@ class BuildState:
         move_count: How often the current version has left a slow worker.
         failure: Why its last attempt failed.
         expired_history_count: How many attempts in a row have taken longer than a source's history lasts.
-        split_count: How often workers have refused the current backfill step as too large.
+        lost_worker_count: How many attempts at the current version have lost a worker.
     """
 
     error: str | None = None
@@ -45,7 +46,7 @@ class BuildState:
     repair_due_at: float = float("-inf")
     failure: str | None = None
     expired_history_count: int = 0
-    split_count: int = 0
+    lost_worker_count: int = 0
 
     def record_success(self) -> "BuildState":
         return BuildState(is_taking_over=self.is_taking_over)
@@ -65,8 +66,12 @@ class BuildState:
         )
         return state.record_delay(cause, now)
 
-    def record_split(self) -> Self:
-        return dataclasses.replace(self, is_taking_over=False, split_count=self.split_count + 1)
+    def record_lost_worker(self) -> Self:
+        return dataclasses.replace(self, lost_worker_count=self.lost_worker_count + 1)
+
+    def get_step_memory(self, configured_size: int) -> int:
+        """A lost worker may have run out of memory, so each retry has half of the last one's."""
+        return configured_size >> min(self.lost_worker_count, _MAX_HALVING_COUNT)
 
     def record_data_error(self, cause: str, attempt_seconds: float) -> tuple[Self, float]:
         """Also return the seconds until the next attempt."""

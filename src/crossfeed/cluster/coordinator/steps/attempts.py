@@ -25,7 +25,7 @@ from crossfeed.cluster.coordinator.steps.step_runner import get_straggler_timeou
 from crossfeed.cluster.coordinator.steps.version_planner import PlannedStep, PlannedVersion, VersionPlanner
 from crossfeed.cluster.transport.messages import Attempt, RunStep
 from crossfeed.columnar.indexed_table import NO_LIMIT
-from crossfeed.config.pipeline import ClusterConfig
+from crossfeed.config.pipeline import DEFAULT_STEP_MEMORY_BYTES, ClusterConfig
 from crossfeed.engine.distribution.routing import is_relaying_cheaper, list_hops
 from crossfeed.engine.joins.fill import Fill
 from crossfeed.engine.mirrors.partial_mirror import get_lookup_range
@@ -58,6 +58,7 @@ class VersionAttempt:
     committed_sequence: int
     inexact_mirrors: frozenset[str] = frozenset()
     narrowed_tables: dict[str, TableSchema] = field(default_factory=dict)
+    memory_limit: int = DEFAULT_STEP_MEMORY_BYTES
 
     def create_requests(self, step_index: int, planned: PlannedStep, record: GroupRecord) -> list[RunStep]:
         """Return each range's request. `record` has the results of the earlier steps."""
@@ -71,9 +72,9 @@ class VersionAttempt:
             record.hot_keys,
             self.hot_key_row_count,
             is_relaying_cheaper(len(self.runners), step_input.decoded_size),
-            step_input.max_join_growth,
             fills={name: Fill(*item, fill_row_count) for name, item in record.fills.items()},
             inexact_mirrors=self.inexact_mirrors,
+            memory_limit=self.memory_limit,
         )
         range_count, requests = len(self.runners), []
         max_deferred_size = max(_DEFERRED_SIZE // range_count, _MIN_DEFERRED_SIZE_PER_RANGE)
@@ -99,7 +100,6 @@ class VersionAttempt:
                     lookup_targets,
                     self.committed_sequence,
                     max_deferred_size=max_deferred_size if step_index == 0 and range_count > 1 else 0,
-                    row_slice=step_input.row_slice,
                     plan_revision=record.plan_revision,
                     narrowed_tables={
                         name: self.narrowed_tables[name]
@@ -184,6 +184,7 @@ class VersionChain:
             committed_sequence,
             self.planner.list_inexact_mirrors(base),
             self.planner.narrowed_tables,
+            self.state.get_step_memory(self.config.step_memory_bytes),
         )
         for runner in self.runners:
             runner.has_failed_step = True

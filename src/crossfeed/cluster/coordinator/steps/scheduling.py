@@ -43,7 +43,7 @@ from crossfeed.storage.segments import SegmentPart
 Read = tuple[Channel, SegmentPart]
 
 STEP_SIZE_PER_RANGE = 32 << 20
-"""The decoded bytes that a step should give each range."""
+"""The decoded bytes that a step should give each range, with the default `step_memory_bytes`."""
 _MAX_SEGMENTS_PER_VERSION = 500
 _PREFETCHED_SEGMENT_COUNT = 64
 _EXPECTED_CHUNK_SIZE = 4 << 20
@@ -62,14 +62,9 @@ _CONSOLIDATED_LIMITS = _Limits(256 << 20, 4000)
 
 @dataclass
 class StepInput:
-    """The segment parts of one step, in groups. One range reads a whole group, in order.
-
-    `row_slice` is that of `RunStep`, and `max_join_growth` that of `Step`.
-    """
+    """The segment parts of one step, in groups. One range reads a whole group, in order."""
 
     groups: list[list[Read]] = field(default_factory=list)
-    row_slice: tuple[int, int] | None = None
-    max_join_growth: int | None = None
 
     @property
     def has_partial_moves(self) -> bool:

@@ -26,8 +26,8 @@ from crossfeed.cluster.coordinator.steps.scheduling import (
     find_corrected_offset,
     list_error_keys,
 )
-from crossfeed.cluster.coordinator.steps.step_splitting import split_backfill_step
 from crossfeed.cluster.transport.messages import StepDone
+from crossfeed.config.pipeline import DEFAULT_STEP_MEMORY_BYTES
 from crossfeed.engine.joins.fill import ALL_ROWS
 from crossfeed.model.hot_keys import advance_hot_keys
 from crossfeed.model.plan import Plan
@@ -183,12 +183,7 @@ class VersionPlanner:
             scheduled_sets.append(scheduled := phases.finish_schedule(schedule.record, is_exact))
             steps = self._plan_accesses(base.mirror_sets[build], scheduled, schedule.steps, state)
             (log_steps if sets[build].cursors else chunk_steps).append(steps)
-        steps = _merge_steps(log_steps)
-        steps += (
-            [step for item in chunk_steps for step in item]
-            if state.split_count
-            else _merge_steps(chunk_steps)
-        )
+        steps = _merge_steps(log_steps) + _merge_steps(chunk_steps)
         record = phases.set_mirror_sets(record, *scheduled_sets)
         stop_causes = dict(self._find_pair_errors(record, inputs)) | inputs.list_freeze_causes()
         return PlannedVersion(steps or [PlannedStep()] * bool(record.fills), record, stop_causes)
@@ -236,7 +231,8 @@ class VersionPlanner:
         held_sources: Mapping[int, Collection[str]],
     ) -> Iterator[tuple[int, Schedule]]:
         """A view's sets load their chunks in the order of their builds. All sets share one step's size."""
-        step_size = chunk_size = STEP_SIZE_PER_RANGE * range_count
+        memory_size = state.get_step_memory(self._builds.get_config().cluster.step_memory_bytes)
+        step_size = chunk_size = STEP_SIZE_PER_RANGE * range_count * memory_size // DEFAULT_STEP_MEMORY_BYTES
         loading_views: set[int] = set()
         for build, scheduler in inputs.schedulers.items():
             mirror_set, is_consolidated = record.mirror_sets[build], state.is_consolidating
@@ -249,9 +245,6 @@ class VersionPlanner:
             if chunk_size > 0 and loading_views.isdisjoint(self._readers[build]):
                 schedule = scheduler.create_schedule(mirror_set, chunk_size, is_consolidated)
                 chunk_size -= 2 * sum(step.decoded_size for step in schedule.steps)
-                if not is_consolidated:
-                    plans = (self.definitions[reader].plan for reader in self._readers[build])
-                    schedule = split_backfill_step(plans, schedule, state.split_count)
                 yield build, schedule
                 if schedule.record.cursors:
                     continue
@@ -293,6 +286,5 @@ def _merge_steps(sequences: Sequence[Sequence[PlannedStep]]) -> list[PlannedStep
         first, *others = steps = [step for step in items if step]
         groups = [group for step in steps for group in step.step_input.groups]
         accesses = {build: access for step in steps for build, access in step.accesses.items()}
-        growth = next((step.step_input.max_join_growth for step in steps if step.step_input.groups), None)
-        merged.append(PlannedStep(StepInput(groups, None, growth), accesses) if others else first)
+        merged.append(PlannedStep(StepInput(groups), accesses) if others else first)
     return merged
