@@ -45,6 +45,7 @@ class ReferenceDatabase:
 def assert_verification_passes(cluster, view_sql, describe_table, read_mirror_rows, directory):
     """Assert that `crossfeed verify` accepts the view in the `LocalCluster`: the last of `view_sql`."""
     definition = SimpleNamespace(name=list(view_sql)[-1], plan=cluster.plan, planned_columns={})
+    definition.list_read_mirrors = lambda: cluster.plan.mirrors
     version = SimpleNamespace(
         read_mirror_rows=lambda mirror, shard: [read_mirror_rows(mirror, shard)],
         read_view_rows=lambda: [cluster.read_view()],

@@ -21,6 +21,7 @@ ANY_STATE = np.arange(256) > 0
 NO_SLOTS = np.empty(0, np.int64)
 
 _MAX_REMOVED_SHARE = 1 / 8
+_INDEX_BATCH_SIZE = 2_000_000  # Bounds the memory for a new index of existing rows.
 _WRITE_BATCH_SIZE = 16_384  # Keeps the encoded fields in the CPU's cache.
 
 
@@ -82,8 +83,10 @@ class IndexedTable:
     def create_index(self, key_names: tuple[str, ...]) -> HashIndex:
         """Return the index on `key_names`, building it if it does not exist."""
         if key_names not in self._indexes:
-            index, slots = HashIndex(), np.flatnonzero(self.states)
-            self._add_to_index(index, self.read_columns(key_names, slots), slots)
+            index = HashIndex()
+            for start in range(0, len(self.states), _INDEX_BATCH_SIZE):
+                slots = start + np.flatnonzero(self.states[start : start + _INDEX_BATCH_SIZE])
+                self._add_to_index(index, self.read_columns(key_names, slots), slots)
             self._indexes[key_names] = index
         return self._indexes[key_names]
 

@@ -74,9 +74,15 @@ class Operator(ABC):
 
 
 class LocalOperator(Operator):
-    """An operator whose output rows, which `relation` holds, stay in the range of its input rows."""
+    """An operator whose output rows, which `relation` holds, stay in the range of its input rows.
+
+    If it `is_linear`, each input row has output rows of its own, so it runs in batches.
+    """
+
+    is_linear = False
 
     def __init__(self, operation: Operation, state: RangeState) -> None:
+        self._input_relations = [state.relations[name] for name in operation.inputs]
         self._input_names = operation.inputs
         self.relation = state.relations[operation.name]
         self.relation.create_index(self.relation.key_names)
@@ -94,6 +100,14 @@ class LocalOperator(Operator):
 
     def run_step(self, context: StepContext, deltas: Sequence[Delta | None]) -> OperatorRun:
         yield from ()
-        if any(deltas):
+        if self.is_linear:
+            for index, relation in enumerate(self._input_relations):
+                delta = relation.read_delta()
+                for part in (
+                    delta.split(context.get_batch_row_count([relation, self.relation])) if delta else ()
+                ):
+                    parts = [part if other == index else None for other in range(len(deltas))]
+                    self.relation.apply_delta(self.compute_delta(parts))
+        elif any(deltas):
             self.relation.apply_delta(self.compute_delta(deltas))
         return OperatorResult(self.relation.read_delta(), ViewErrors(self.sample_errors()))

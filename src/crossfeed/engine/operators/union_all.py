@@ -14,6 +14,8 @@ from crossfeed.model.operations import UnionAll
 class UnionAllOperator(LocalOperator):
     """A row keeps its key, padded with zeros, and with its branch folded into the first column."""
 
+    is_linear = True
+
     def __init__(self, operation: UnionAll, state: RangeState) -> None:
         super().__init__(operation, state)
         self._branch_counts = operation.branch_counts or (1,) * len(operation.inputs)

@@ -18,6 +18,8 @@ from crossfeed.model.row_errors import ErrorSample
 class UnnestOperator(LocalOperator):
     """An element's key is that of its row, followed by its number."""
 
+    is_linear = True
+
     def __init__(self, operation: Unnest, state: RangeState) -> None:
         super().__init__(operation, state)
         [input_name] = operation.inputs
