@@ -50,6 +50,7 @@ def _format_mirror(mirror: Mirror) -> list[str]:
 def _format_stage(stage: Stage, plan: Plan) -> list[str]:
     is_view = stage is plan.view
     placement = "replicated" if plan.is_replicated(stage.name) else _format_partitioning(stage.partition_by)
+    placement = "not stored" if stage.is_streamed else placement
     lines = ["view" if is_view else f"stage {stage.name}: {placement}"]
     lines.append(f"  from {stage.inputs[0]} t0")
     for index, join in enumerate(stage.joins, 1):
