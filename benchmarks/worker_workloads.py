@@ -171,7 +171,7 @@ OPERATOR_VIEWS = {
     "moving-sum": """SELECT id, sum(amount) OVER (PARTITION BY customer_id ORDER BY id ROWS 6 PRECEDING) AS x
         FROM db.orders""",
     "as-of": """SELECT o.id, o.amount, s.amount AS cost FROM db.orders o
-        ASOF LEFT JOIN db.shipments s ON s.id % 3 = o.customer_id % 3 AND s.id <= o.id""",
+        ASOF LEFT JOIN db.shipments s ON s.id % 3 = o.customer_id % 3 AND 4 * s.id <= o.id""",
     "string-agg": "SELECT id // 10 AS k, string_agg(amount, ',' ORDER BY id) AS x FROM db.orders GROUP BY 1",
     "median": "SELECT id // 10 AS k, median(amount) AS x FROM db.orders GROUP BY 1",
     "large-median": "SELECT customer_id, median(amount) AS x FROM db.orders GROUP BY 1",
