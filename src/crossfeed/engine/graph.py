@@ -9,7 +9,7 @@ from crossfeed.engine.operators.base import Operator, RangeState
 from crossfeed.engine.operators.binding_check import BindingCheckOperator
 from crossfeed.engine.operators.constant_rows import ConstantRowsOperator
 from crossfeed.engine.operators.exchange import ExchangeOperator
-from crossfeed.engine.operators.group_summary import GroupSummaryOperator
+from crossfeed.engine.operators.group_summary import GroupSummaryOperator, QuantileOperator
 from crossfeed.engine.operators.keyless_mirror import KeylessMirrorOperator
 from crossfeed.engine.operators.mirror import MirrorOperator
 from crossfeed.engine.operators.stream import StreamOperator
@@ -60,7 +60,8 @@ def list_operators(state: RangeState) -> dict[str, Callable[[], Operator]]:
             case AsOfMatch():
                 operators[stage.name] = partial(AsOfMatchOperator, stage, state)
             case GroupSummary():
-                operators[stage.name] = partial(GroupSummaryOperator, stage, state)
+                operator_class = QuantileOperator if stage.quantiles else GroupSummaryOperator
+                operators[stage.name] = partial(operator_class, stage, state)
             case ConstantRows():
                 operators[stage.name] = partial(ConstantRowsOperator, stage, state)
     fact_stage = split_view(plan).fact_stage

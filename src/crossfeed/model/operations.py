@@ -152,9 +152,13 @@ class AsOfMatch(BaseOperation, frozen=True):
 
 
 class GroupSummary(BaseOperation, frozen=True):
-    """A row for each value of `partition_by`, followed by the aggregates `calls`. It ignores errors."""
+    """A row for each value of `partition_by`, followed by the aggregates `calls`. It ignores errors.
+
+    If all calls are quantiles of one column of a fixed width, `quantiles` has their functions and fractions.
+    """
 
     calls: tuple[FunctionCall, ...]
+    quantiles: tuple[tuple[str, str], ...] = ()
 
 
 class ConstantRows(BaseOperation, frozen=True):

@@ -105,7 +105,8 @@ def _format_operation(operation: Operation) -> list[str]:
             lines.append(f"  window over {operation.inputs[0]} by {order or 'row id'}")
             lines += _format_calls(operation, operation.functions)
         case GroupSummary():
-            lines.append(f"  aggregate each changed group of {operation.inputs[0]} again")
+            method = "by an ordered index" if operation.quantiles else "from all of its rows"
+            lines.append(f"  aggregate each changed group of {operation.inputs[0]} {method}")
             lines += _format_calls(operation, operation.calls)
         case AsOfMatch():
             left, right = (

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from crossfeed.engine.expressions import ExpressionEvaluator
+from crossfeed.engine.operators import group_summary, window
 from crossfeed.engine.ordering import ordered_index
 from crossfeed.model.changes import Changes
 from tests.engine.literal_tables import LiteralTables, count_view_rows
@@ -24,7 +25,10 @@ VIEWS = read_views(Path(__file__).with_name("ordered_views.sql"))
 
 
 @pytest.fixture(autouse=True)
-def use_small_pages(monkeypatch):
+def treat_all_partitions_as_large(monkeypatch):
+    monkeypatch.setattr(window, "_MAX_UNTRIED_LENGTH", 2)
+    monkeypatch.setattr(group_summary, "_MAX_RECOMPUTED_ROW_COUNT", 3)
+    monkeypatch.setattr(window, "_TRIAL_GROWTH", 2)
     monkeypatch.setattr(ordered_index, "PAGE_CAPACITY", 4)
 
 
@@ -60,16 +64,17 @@ def test_random_view_is_exact_at_every_version(seed, generate_view, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("value", "max_row_count"),
+    ("value", "row_id"),
     [
-        ("lag(v) OVER (ORDER BY id)", 4),
-        ("sum(v) OVER (ORDER BY id)", 11),
-        ("rank() OVER (ORDER BY id)", 11),
+        ("lag(v) OVER (ORDER BY id)", 9),
+        ("sum(v) OVER (ORDER BY id)", 4990),
+        ("v + rank() OVER (ORDER BY id)", 9),
+        ("last_value(nullif(v // 6, 0) IGNORE NULLS) OVER (ORDER BY id ROWS UNBOUNDED PRECEDING)", 9),
         ("avg(v) OVER (ORDER BY id RANGE 3 PRECEDING)", 9),
-        ("(SELECT sum(u.v) FROM db.t u WHERE u.id <= t.id)", 11),
+        ("(SELECT sum(u.v) FROM db.t u WHERE u.id <= t.id)", 4990),
     ],
 )
-def test_change_in_a_large_partition_reads_only_nearby_rows(value, max_row_count, monkeypatch):
+def test_change_in_a_large_partition_reads_only_nearby_rows(value, row_id, monkeypatch):
     tables = LiteralTables(t=("id BIGINT; v BIGINT", 10**9, "SELECT range, range % 7 FROM range(5000)"))
     sql = f"SELECT id, {value} AS x FROM db.t"
     cluster, row_counts, evaluate_query = tables.load_view(sql), [], ExpressionEvaluator.evaluate_query
@@ -79,11 +84,26 @@ def test_change_in_a_large_partition_reads_only_nearby_rows(value, max_row_count
         return evaluate_query(evaluator, query, rows)
 
     monkeypatch.setattr(ExpressionEvaluator, "evaluate_query", count_rows)
-    rows = tables.database.sql("UPDATE db.t SET v = 100 WHERE id = 4990 RETURNING *").to_arrow_table()
+    rows = tables.database.sql(f"UPDATE db.t SET v = 100 WHERE id = {row_id} RETURNING *").to_arrow_table()
     [mirror] = cluster.plan.mirrors
     cluster.apply({(mirror.name, 0): Changes.from_rows(rows.select(mirror.table.value_names))})
     assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
-    assert max(row_counts, default=0) <= max_row_count
+    assert 0 < max(row_counts) <= 10
+
+
+@pytest.mark.parametrize(
+    "sql_type", ["DOUBLE", "FLOAT", "BIGINT", "DECIMAL(9,2)", "DECIMAL(30,3)", "TIMESTAMP"]
+)
+def test_quantiles_from_the_index_have_the_digits_of_duckdb(sql_type):
+    number = "(hash(range) % 10000000)::BIGINT"
+    value = f"make_timestamp({number})" if sql_type == "TIMESTAMP" else f"{number} / 7 - 500000"
+    rows = f"SELECT range, sqrt(range)::INT, if(range % 9 > 0 AND range > 30, {value}, NULL) FROM range(900)"
+    tables = LiteralTables(t=(f"id BIGINT; k INTEGER; v {sql_type}", 100, rows))
+    sql = """SELECT k, median(v) AS a, quantile_cont(v, 0.95) AS b, quantile_disc(v, 0.7) AS c,
+        quantile_cont(v, 0.3333) FILTER (id % 2 = 0) AS d FROM db.t GROUP BY k"""
+    cluster = tables.load_view(sql)
+    assert sum(len(getattr(stage, "quantiles", ())) for stage in cluster.plan.stages) == 4
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
 
 
 @pytest.mark.parametrize("condition", ["u.seen::DATE <= t.seen", "u.seen::TIME <= t.seen::TIME"])

@@ -3,22 +3,27 @@
 DuckDB aggregates all changed groups again in one query, and the results are compared with the stored ones.
 """
 
-from collections.abc import Sequence
+import math
+from collections.abc import Iterable, Sequence
+from fractions import Fraction
 
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import get_arrays
+from crossfeed.columnar.arrays import Indexes, compare_arrays, expand_ranges, get_arrays, normalize_key
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.engine.operators.base import LocalOperator, RangeState
+from crossfeed.engine.ordering.sorted_rows import GROUP_SIZE, KeyColumns, SortedRows, SortKey, get_slots
 from crossfeed.engine.relations.layout import GROUP_HASH_COLUMN
 from crossfeed.engine.relations.relation import AFTER_STEP, UNCHANGED
 from crossfeed.model.deltas import Delta
 from crossfeed.model.operations import GroupSummary
 from crossfeed.model.partitions import PARTITION_COLUMN
+from crossfeed.model.schema import Column
 from crossfeed.model.types import get_carried_type
 
 _HASH_INDEX = (GROUP_HASH_COLUMN,)
+_MAX_RECOMPUTED_ROW_COUNT = 1000  # Aggregating these takes as long as a query for one large group.
 
 
 class GroupSummaryOperator(LocalOperator):
@@ -37,30 +42,108 @@ class GroupSummaryOperator(LocalOperator):
             column.name: f"CAST({layout.stored_names[column.name]} AS {column.type})"
             for column in state.plan.get_columns(input_name)
         }
-        items = (
-            f"CAST(CAST({sql} AS {column.type}) AS {get_carried_type(column.type)}) AS result{index}"
-            for index, column in enumerate(operation.columns[len(operation.partition_by) :])
-            for call in [operation.calls[index]]
-            for sql in [call.format_sql([values[name] for name in call.arguments])]
-        )
-        self._sql = f"SELECT min(position) AS first_row, {', '.join(items)} FROM rows GROUP BY group_id"
-        self._input.create_index(_HASH_INDEX)
+        self._results = operation.columns[len(operation.partition_by) :]
+        self._calls = [call.format_sql([values[name] for name in call.arguments]) for call in operation.calls]
         self.relation.create_index(_HASH_INDEX)
 
     def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
-        rows, schema = self._input, self.relation.schema
+        rows = self._input
         hashes = rows.read_column(GROUP_HASH_COLUMN, np.concatenate([rows.deleted, rows.added])).unique()
         _, old_slots = self.relation.probe(_HASH_INDEX, [hashes], UNCHANGED)
-        deleted = self.relation.read_rows(self.relation.key_names, old_slots)
         _, slots = rows.probe(_HASH_INDEX, [hashes], AFTER_STEP)
-        if len(slots) == 0:
-            return Delta(deleted, schema.empty_table())
         group_ids, _ = assign_group_ids_by_hash(rows.read_columns(self._group_names, slots))
-        columns = dict(zip(self._argument_names, rows.read_columns(self._argument_names, slots), strict=True))
-        table = pa.table(columns | {"group_id": group_ids, "position": np.arange(len(slots))})
-        result = self._evaluator.evaluate_query(self._sql, table)
-        first_rows, *results = get_arrays(result, result.column_names)
-        names = [PARTITION_COLUMN, GROUP_HASH_COLUMN, *rows.key_names]
-        arrays = rows.read_columns([*names, *self._group_names], slots[first_rows.to_numpy()])
-        inserted = pa.table(dict(zip([*names, *self._output_names], [*arrays, *results], strict=True)))
-        return self.relation.cancel_updates(Delta(deleted, inserted.select(schema.names).cast(schema)))
+        return self._replace_groups(old_slots, [self._aggregate_rows(slots, group_ids)])
+
+    def _replace_groups(self, old_slots: Indexes, parts: Sequence[pa.Table]) -> Delta:
+        deleted = self.relation.read_rows(self.relation.key_names, old_slots)
+        return self.relation.cancel_updates(Delta(deleted, pa.concat_tables(parts)))
+
+    def _aggregate_rows(self, slots: Indexes, group_ids: Indexes) -> pa.Table:
+        if len(slots) == 0:
+            return self.relation.schema.empty_table()
+        first_rows, *results = self._evaluate_calls(
+            zip(self._calls, self._results, strict=True), slots, group_ids
+        )
+        return self._build_rows(slots[first_rows.to_numpy()], results)
+
+    def _evaluate_calls(
+        self, calls: Iterable[tuple[str, Column]], slots: Indexes, group_ids: Indexes
+    ) -> list[pa.Array]:
+        """Return the first index in `slots` of each group, and the results of `calls` for those groups."""
+        items = ", ".join(
+            f"CAST(CAST({sql} AS {column.type}) AS {get_carried_type(column.type)}) AS result{index}"
+            for index, (sql, column) in enumerate(calls)
+        )
+        arrays = self._input.read_columns(self._argument_names, slots)
+        columns = dict(zip(self._argument_names, arrays, strict=True))
+        result = self._evaluator.evaluate_query(
+            f"SELECT min(position) AS first_row, {items} FROM rows GROUP BY group_id",
+            pa.table(columns | {"group_id": group_ids, "position": np.arange(len(slots))}),
+        )
+        return get_arrays(result, result.column_names)
+
+    def _build_rows(self, slots: Indexes, results: Sequence[pa.Array]) -> pa.Table:
+        """`slots` has one input row of each group."""
+        names, schema = [PARTITION_COLUMN, GROUP_HASH_COLUMN, *self._input.key_names], self.relation.schema
+        arrays = self._input.read_columns([*names, *self._group_names], slots)
+        rows = pa.table(dict(zip([*names, *self._output_names], [*arrays, *results], strict=True)))
+        return rows.select(schema.names).cast(schema)
+
+
+class QuantileOperator(GroupSummaryOperator):
+    """A large group is represented by the two values around each quantile, which an ordered index finds."""
+
+    def __init__(self, operation: GroupSummary, state: RangeState) -> None:
+        super().__init__(operation, state)
+        self._quantiles = operation.quantiles
+        [name] = operation.calls[0].arguments
+        [sql_type] = (item.type for item in state.plan.get_columns(operation.inputs[0]) if item.name == name)
+        self._rows = SortedRows(self._input, [SortKey(sql_type, "ASC NULLS LAST")], self._read_keys)
+
+    def clear_caches(self) -> None:
+        self._rows.clear()
+
+    def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
+        rows, changes = self._rows, self._rows.apply_step()
+        starts, ends = rows.find_range(changes, GROUP_SIZE).merge_overlaps()
+        is_large = ends - starts > _MAX_RECOMPUTED_ROW_COUNT
+        sizes = (ends - starts)[~is_large]
+        slots = rows.read_slots(expand_ranges(starts[~is_large], sizes))
+        parts = [self._aggregate_rows(slots, np.repeat(np.arange(len(sizes)), sizes))]
+        if len(starts := starts[is_large]):
+            first = rows.read_entries(starts)
+            counts = rows.find_value_ends(first) - starts
+            results = [self._compute_quantile(index, starts, counts) for index in range(len(self._calls))]
+            parts.append(self._build_rows(get_slots(first), results))
+        return self._replace_groups(self._find_stored_groups(get_slots(changes)), parts)
+
+    def _compute_quantile(self, index: int, starts: Indexes, counts: Indexes) -> pa.Array:
+        """DuckDB interpolates, so that the digits are those that it gives for the whole group."""
+        (name, fraction), counts = self._quantiles[index], np.maximum(counts, 1)
+        positions = (counts - 1) * float(fraction)
+        if name == "quantile_disc":
+            positions = np.array([max(math.ceil(n * Fraction(fraction)) - 1, 0) for n in counts.tolist()])
+        pairs = starts[:, None] + np.stack([np.floor(positions), np.ceil(positions)], axis=1).astype(np.int64)
+        weights, groups, arrays = positions % 1, [], []
+        for weight in np.unique(weights).tolist():
+            [selected] = (weights == weight).nonzero()
+            sql = self._calls[index]
+            if name == "quantile_cont":
+                sql = f"quantile_cont({self._argument_names[0]}, '{weight!r}'::DOUBLE)"
+            slots, group_ids = self._rows.read_slots(pairs[selected].ravel()), np.repeat(selected, 2)
+            first_rows, values = self._evaluate_calls([(sql, self._results[index])], slots, group_ids)
+            groups.append(group_ids[first_rows.to_numpy()])
+            arrays.append(values)
+        return pa.concat_arrays(arrays).take(np.argsort(np.concatenate(groups)))
+
+    def _find_stored_groups(self, slots: Indexes) -> Indexes:
+        """Return the output rows of the groups of the input's `slots`, but no others with the same hash."""
+        hashes, *keys = self._input.read_columns([GROUP_HASH_COLUMN, *self._group_names], slots)
+        rows, stored = self.relation.probe(_HASH_INDEX, [hashes], UNCHANGED)
+        pairs = zip(keys, self.relation.read_columns(self._output_names[: len(keys)], stored), strict=True)
+        masks = [compare_arrays(normalize_key(new), normalize_key(old), rows) for new, old in pairs]
+        return np.unique(stored[np.logical_and.reduce(masks)])
+
+    def _read_keys(self, slots: Indexes) -> KeyColumns:
+        *keys, values = self._input.read_columns([*self._group_names, *self._argument_names], slots)
+        return KeyColumns(keys, [values])

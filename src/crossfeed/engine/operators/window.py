@@ -4,6 +4,7 @@ A changed row can alter only the results of the rows whose frames reach it. An o
 *affected* rows, and then the rows that their frames reach. DuckDB evaluates the functions over all such
 segments in one query, and only the rows whose result differs from the stored one are written. A function
 with a `continuation` needs no earlier rows, given the stored result of the row before a segment.
+For the same reason, a change stops affecting such a function at the first row whose result stays the same.
 """
 
 from collections import defaultdict
@@ -26,6 +27,10 @@ from crossfeed.model.row_errors import ErrorSample
 from crossfeed.model.types import get_carried_type
 
 _BATCH_ROW_COUNT = 1 << 18
+# A continued function is evaluated for a suffix up to this length at once, and for a longer one in trials.
+_MAX_UNTRIED_LENGTH = 32
+_FIRST_TRIAL_LENGTH = 1
+_TRIAL_GROWTH = 16
 
 
 class WindowOperator(LocalOperator):
@@ -52,7 +57,9 @@ class WindowOperator(LocalOperator):
     def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
         changes = self._rows.apply_step()
         parts = [
-            self._find_neighbors(changes, changes, reach, reach.following, reach.preceding)
+            self._find_continued_rows(changes, reach)
+            if reach.is_continued
+            else self._find_neighbors(changes, changes, reach, reach.following, reach.preceding)
             for reach in self._functions
         ]
         affected = Ranges(*map(np.concatenate, zip(*parts, strict=True))).merge_overlaps()
@@ -73,6 +80,40 @@ class WindowOperator(LocalOperator):
         arguments = (name for function in self._operation.functions for name in function.arguments)
         names = {*self._operation.partition_by, *self._order_names, *arguments} - {self._tie_breaker_name}
         return sample_deciding_errors(self._input, self._input_layout, filter(None, names))
+
+    def _find_continued_rows(self, changes: Entries, reach: Reach) -> Ranges:
+        """Return segments from `changes` that each end with their partition, or with unaltered results.
+
+        A segment is evaluated as if no earlier change reached it. One that does grows until they merge.
+        """
+        rows, indexes, length = self._rows, self._functions[reach], _FIRST_TRIAL_LENGTH
+        block_size = rows.prefix_sizes[len(self._list_order_names(reach))]
+        starts, limits = rows.find_starts(changes, block_size), rows.find_ends(changes, GROUP_SIZE)
+        is_long = limits - starts > _MAX_UNTRIED_LENGTH
+        ends, long_changes = limits.copy(), changes[is_long]
+        ends[is_long] = self._find_neighbors(long_changes, long_changes, reach, 0, length).ends
+        segments, settled_starts = Ranges(starts, ends).merge_overlaps(), starts[:0]
+        while is_long.any():
+            last = rows.read_entries(segments.ends - 1)
+            is_tried = (segments.ends < rows.find_ends(last, GROUP_SIZE)) & ~np.isin(
+                segments.starts, settled_starts
+            )
+            if not is_tried.any():
+                break
+            tried = Ranges(segments.starts[is_tried], segments.ends[is_tried])
+            block_starts = rows.find_starts(last[is_tried], block_size)
+            ranks = expand_ranges(block_starts, tried.ends - block_starts)
+            names = [self._result_names[index] for index in indexes]
+            stored = self.relation.read_columns(names, self._find_stored_slots(rows.read_slots(ranks)))
+            pairs = zip(self._evaluate_functions(reach, indexes, tried, ranks), stored, strict=True)
+            is_altered = ~np.logical_and.reduce([compare_arrays(*pair) for pair in pairs])
+            is_growing = np.zeros(len(last), np.bool_)
+            is_growing[np.searchsorted(segments.ends, ranks[is_altered], side="right")] = True
+            length *= _TRIAL_GROWTH
+            settled_starts, ends = segments.starts[~is_growing], segments.ends.copy()
+            ends[is_growing] = self._find_neighbors(last[is_growing], last[is_growing], reach, 0, length).ends
+            segments = Ranges(segments.starts, ends).merge_overlaps()
+        return segments
 
     def _update_rows(self, affected: Ranges) -> Delta:
         ranks = expand_ranges(affected.starts, affected.ends - affected.starts)

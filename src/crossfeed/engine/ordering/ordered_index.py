@@ -5,6 +5,8 @@ entries and ranks. An update merges the changes into the pages that they touch, 
 which is about a hundredth of the entries.
 """
 
+import mmap
+
 import numba
 import numpy as np
 import pyarrow as pa
@@ -33,11 +35,19 @@ def _copy_entry(source: np.ndarray, source_row: int, target: np.ndarray, target_
         target[target_row, word] = source[source_row, word]
 
 
-@numba.njit(cache=True, nogil=True)
-def _find_lower_bound(entries: np.ndarray, start: int, end: int, keys: np.ndarray, key_row: int) -> int:
+@numba.njit(cache=True, nogil=True, inline="always")
+def _find_lower_bound(
+    entries: np.ndarray, start: int, end: int, hint: int, keys: np.ndarray, row: int
+) -> int:
+    """The search first doubles its steps from `hint`, if that is not past the result."""
+    if hint > start and _is_less(entries, hint - 1, keys, row):
+        step = 1
+        while hint + step <= end and _is_less(entries, hint + step - 1, keys, row):
+            hint, step = hint + step, step * 2
+        start, end = hint, min(hint + step - 1, end)
     while start < end:
         middle = (start + end) >> 1
-        if _is_less(entries, middle, keys, key_row):
+        if _is_less(entries, middle, keys, row):
             start = middle + 1
         else:
             end = middle
@@ -48,14 +58,16 @@ def _find_lower_bound(entries: np.ndarray, start: int, end: int, keys: np.ndarra
 def _find_ranks(
     pool: np.ndarray, offsets: np.ndarray, first_entries: np.ndarray, ranks: np.ndarray, keys: np.ndarray
 ) -> np.ndarray:
-    results = np.zeros(len(keys), np.int64)
+    """Each search starts from the previous result, since `keys` are mostly sorted."""
+    results, page, pool_row = np.zeros(len(keys), np.int64), -1, 0
     for row in range(len(keys)):
-        page = _find_lower_bound(first_entries, 0, len(offsets), keys, row) - 1
+        previous_page, page = page, _find_lower_bound(first_entries, 0, len(offsets), page + 1, keys, row) - 1
         if page >= 0:
-            end = offsets[page] + ranks[page + 1] - ranks[page]
-            results[row] = (
-                ranks[page] + _find_lower_bound(pool, offsets[page], end, keys, row) - offsets[page]
+            start, end = offsets[page], offsets[page] + ranks[page + 1] - ranks[page]
+            pool_row = _find_lower_bound(
+                pool, start, end, pool_row if page == previous_page else 0, keys, row
             )
+            results[row] = ranks[page] + pool_row - start
     return results
 
 
@@ -152,6 +164,7 @@ class OrderedIndex:
 
     def __init__(self, word_count: int) -> None:
         self._capacity = PAGE_CAPACITY
+        self._memory = mmap.mmap(-1, 1, mmap.MAP_PRIVATE)  # It grows without a copy.
         self._pool = self._first_entries = np.empty((0, word_count), np.uint64)
         self._offsets = self._free_offsets = np.empty(0, np.int64)
         self._first_ranks = np.zeros(1, np.int64)
@@ -187,12 +200,15 @@ class OrderedIndex:
         """The free pages are a stack with the new ones at its bottom, so those stay untouched memory."""
         if page_count <= self._free_count:
             return
-        old_size = len(self._pool)
+        old_size, word_count = self._pool.shape
         size = old_size * 5 // 4 // self._capacity * self._capacity + page_count * self._capacity
-        pool = np.empty((size, self._pool.shape[1]), np.uint64)
-        used_size = self._offsets.max(initial=-self._capacity) + self._capacity
-        pool[:used_size] = self._pool[:used_size]
+        del self._pool  # A mapping cannot move while an array uses it.
+        try:
+            self._memory.resize(8 * size * word_count)
+        finally:
+            words = np.frombuffer(self._memory, np.uint64, len(self._memory) // 8 // word_count * word_count)
+            self._pool = words.reshape(-1, word_count)
         added = np.arange(old_size, size, self._capacity)[::-1]
         free = np.concatenate([added, self._free_offsets[: self._free_count]])
-        self._pool, self._free_count = pool, len(free)
+        self._free_count = len(free)
         self._free_offsets = np.pad(free, (0, len(self._offsets)))

@@ -173,6 +173,12 @@ class SortedRows:
     def find_range(self, entries: Entries, prefix_size: int) -> Ranges:
         return Ranges(self.find_starts(entries, prefix_size), self.find_ends(entries, prefix_size))
 
+    def find_value_ends(self, entries: Entries) -> Indexes:
+        """Return where the rows of each entry's group end whose first key, with `NULLS LAST`, is not NULL."""
+        entry_bytes = _convert_to_bytes(entries)
+        entry_bytes[:, GROUP_SIZE] = _VALUE
+        return self.find_ends(_convert_to_words(entry_bytes), GROUP_SIZE + 1)
+
     def read_entries(self, ranks: Indexes) -> Entries:
         return self._index.read_entries(ranks)
 

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 
 from crossfeed.model.errors import ConfigError
+from crossfeed.model.types import get_carried_type
 from crossfeed.planner.clauses.derived import DerivedCall
 from crossfeed.planner.clauses.state import NULL_TYPE, Bound, QueryState
 from crossfeed.planner.expressions import infer_type, normalize_call
@@ -161,10 +162,21 @@ def build_ordered_call(state: QueryState, call: AggregateCall) -> CallTemplate:
     operands = [*arguments, *(key for key, _ in order)]
     sql = f"{name}({'DISTINCT ' * call.is_distinct}{format_parameters(len(arguments))}"
     sql += f" ORDER BY {keys})" if keys else ")"
-    if call.condition:
+    if call.condition and name not in _QUANTILES:  # Those skip NULL.
         operands.append(call.condition)
         sql += f" FILTER (WHERE ${len(operands)})"
     return CallTemplate(sql, operands, typed_operand=arguments[0] if name in _SELECTIONS else None)
+
+
+def find_quantile(call: AggregateCall, template: CallTemplate) -> tuple[str, str] | None:
+    """Return the function and the fraction if `call` is one quantile of a column with a fixed width."""
+    if call.name not in ("median", "quantile_cont", "quantile_disc") or call.is_distinct:
+        return None
+    value, *others = (operand.value for operand in template.operands)
+    if not value.variables or get_carried_type(value.type) in ("VARCHAR", "BLOB"):
+        return None
+    fraction = others[0].format_sql(str).strip("()") if others else "0.5"
+    return (call.name, fraction) if re.fullmatch(r"0?\.\d{1,9}", fraction) else None
 
 
 class FrameAggregates:

@@ -62,6 +62,7 @@ class DerivedCall:
     pieces: tuple[str | Scalar, ...]
     reach: Reach | None = None
     continuation: str = ""
+    quantile: tuple[str, str] | None = None
 
     @property
     def arguments(self) -> tuple[Scalar, ...]:
@@ -141,10 +142,16 @@ def build_aggregate(
             inputs[input_key := call.arguments] = group_rows([rows], [Variable("count", "BIGINT")], operation)
         argument_names = tuple(map(inputs[input_key].get_name, variables))
         accumulators.append(Accumulator(call.function, list(inputs).index(input_key), argument_names))
-    if summaries:
-        inputs[GroupSummary] = summary = _build_summary(rows, list(keys), summaries, arguments)
-        names = map(summary.get_name, summaries.values())
-        accumulators += [Accumulator("value", len(inputs) - 1, (name,)) for name in names]
+    for summary_call, result in summaries.items():
+        input_key = GroupSummary, summary_call.quantile and summary_call.arguments
+        if input_key not in inputs:
+            shared = {
+                c: v for c, v in summaries.items() if (GroupSummary, c.quantile and c.arguments) == input_key
+            }
+            inputs[input_key] = _build_summary(rows, list(keys), shared, arguments)
+        accumulators.append(
+            Accumulator("value", list(inputs).index(input_key), (inputs[input_key].get_name(result),))
+        )
     operation = Aggregate(
         partition_by=key_names,
         accumulators=tuple(accumulators),
@@ -359,6 +366,7 @@ def _build_summary(
             )
             for call in calls
         ),
+        quantiles=tuple(call.quantile for call in calls if call.quantile),
     )
     variables = _name_variables(
         calls.values(), {name: grouped.variables[name] for name in grouped.partition_by}

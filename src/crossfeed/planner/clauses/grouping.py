@@ -10,6 +10,7 @@ from crossfeed.planner.clauses.aggregate_calls import (
     SUMMED_TYPES,
     bind_call,
     build_ordered_call,
+    find_quantile,
     guard_value,
 )
 from crossfeed.planner.clauses.derived import Call, DerivedCall, build_aggregate, build_union, create_variable
@@ -206,7 +207,8 @@ class Grouping:
             return lower_moments(state, bound_call, self._add_exact_sum, self._add_count)
         if name not in _ACCUMULATED_FUNCTIONS or bound_call.order:
             template = build_ordered_call(state, bound_call)
-            variable = self._summaries.setdefault(template.build_call(), template.create_variable(state))
+            summary_call = replace(template.build_call(), quantile=find_quantile(bound_call, template))
+            variable = self._summaries.setdefault(summary_call, template.create_variable(state))
             summary = template.build_result(state, variable)
             return state.bind_template("coalesce($1, 0)", summary) if name == "regr_count" else summary
         if len(arguments) == 2:
