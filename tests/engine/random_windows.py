@@ -112,6 +112,29 @@ def generate_as_of_view(random, has_ties):
     return f"SELECT a.id, {value} AS x FROM db.a"
 
 
+def generate_band_view(random, has_ties):
+    left, right, offsets = random.choice(
+        [
+            ("n", random.choice(["n", "d", "wide"]), ["0", "1", "-2", "0.75", "9"]),
+            ("day", "day", ["0", "3", "INTERVAL 1 MONTH"]),
+            ("moment", random.choice(["moment", "day"]), ["INTERVAL 17 HOUR", "INTERVAL 4 DAY"]),
+        ]
+    )
+    x, y = random.sample([f"a.{left}", f"b.{right}"], 2)
+    lower, upper = random.choices(offsets, k=2)
+    band = random.choice(
+        [f"{x} BETWEEN {y} - ({lower}) AND {y} + {upper}", f"{x} > {y} AND {y} + {upper} >= {x}"]
+    )
+    condition = f"{random.choice(['', 'a.k = b.k AND '])}{band} AND b.tiny < 9"
+    kind = random.choice(["", "LEFT", "FULL"])
+    return random.choice(
+        [
+            f"SELECT a.id, b.id AS x FROM db.a {kind} JOIN db.b ON {condition}",
+            f"SELECT a.id, (SELECT sum(b.d) FROM db.b WHERE {condition}) AS x FROM db.a",
+        ]
+    )
+
+
 def _generate_order(random):
     names = random.sample(list(COLUMNS), random.choice([1, 1, 1, 2]))
     return [(name, random.choice(["", "DESC", "NULLS FIRST", "DESC NULLS FIRST"])) for name in names]

@@ -13,6 +13,8 @@ REFUSALS = [
     ("SELECT geomean(rate) FROM warehouse.rates", "geomean() is a macro"),
     ("SELECT max(rate, 2) FROM warehouse.rates", "max() with 2 arguments"),
     ("SELECT tier FROM crm.tiers GROUP BY ROLLUP (tier, 'a' || 'b', true)", "ROLLUP"),
+    ("SELECT k FROM (SELECT 1 AS k FROM crm.tiers) GROUP BY ROLLUP (k)", "a constant or repeated key"),
+    ("FROM crm.tiers t, LATERAL (SELECT DISTINCT 1 FROM erp.orders WHERE status = t.tier)", "LATERAL"),
     ("SELECT count(*) FROM crm.tiers GROUP BY tier COLLATE nocase", "COLLATE"),
     ("SELECT customer_id FROM crm.tiers GROUP BY tier", "must appear in the GROUP BY"),
     ("FROM crm.tiers QUALIFY fill(customer_id) OVER (ORDER BY tier) = 1", "window function fill()"),

@@ -310,7 +310,12 @@ class Binder:
         self, node: Node, common_tables: Mapping[str, _CommonTable], left: FromItem
     ) -> tuple[FromItem, Query]:
         enclosing = EnclosingQuery(left.scope, left.block)
-        query = self._bind_query(node["subquery"]["node"], common_tables, enclosing)
+        select = node["subquery"]["node"]
+        if select["type"] != "SELECT_NODE" or any(
+            m.get("distinct_on_targets") == [] for m in select["modifiers"]
+        ):
+            self._bind_subquery(select, common_tables)
+        query = self._bind_query(select, common_tables, enclosing)
         alias = f"{HIDDEN_COLUMN_PREFIX}lateral"
         stub = self._sandbox.parse_query(f"SELECT {alias}.* FROM t, (SELECT 1) {alias}")
         stub["from_table"]["left"], stub["from_table"]["right"]["subquery"]["node"] = left.stub, query.stub
@@ -330,7 +335,7 @@ class Binder:
         except ConfigError as error:
             if not error.message.startswith("Binder Error: Referenced"):
                 raise
-            hint = "A UNION, or a subquery at the start of FROM, cannot refer to a table outside it."
+            hint = "A LATERAL subquery must follow a table in FROM, and have no DISTINCT or set operation."
             raise ConfigError(error.message, hint) from None
 
     def _bind_source_table(self, node: Node, path: list[str]) -> FromItem:

@@ -111,6 +111,15 @@ class Inequality:
     is_strict: bool
 
 
+@dataclass(frozen=True)
+class Band:
+    """`lesser <= greater + distance`, for two numbers, or for two times and a number of seconds."""
+
+    lesser: Scalar
+    greater: Scalar
+    distance: int
+
+
 @dataclass(frozen=True, eq=False)
 class Predicate:
     """One conjunct of an `ON` or `WHERE` clause.
@@ -120,12 +129,14 @@ class Predicate:
         keys: If `condition` is an equality that can be a join key: two expressions whose carried values
             are equal, by the rules of `plan.Join`, exactly where `condition` is true.
         inequality: The same condition, if it has that form.
+        bands: What the condition implies.
     """
 
     condition: Scalar
     scope: frozenset[Scan | Derived]
     keys: tuple[Scalar, Scalar] | None = None
     inequality: Inequality | None = None
+    bands: tuple[Band, ...] = ()
 
 
 @dataclass(frozen=True, eq=False)

@@ -13,6 +13,7 @@ from crossfeed.planner.pipeline import build_pipeline
 from crossfeed.planner.references import parse_views
 from crossfeed.planner.rules.aggregate_below_dimensions import aggregate_below_dimensions
 from crossfeed.planner.rules.bind_dimensions_late import bind_dimensions_late
+from crossfeed.planner.rules.bucket_band_joins import bucket_band_joins
 from crossfeed.planner.rules.detach_left_dimensions import detach_left_dimensions
 from crossfeed.planner.rules.limit_row_numbers import limit_row_numbers
 from crossfeed.planner.rules.merge_dimensions import merge_dimensions
@@ -23,7 +24,13 @@ from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, cast_scalar
 from crossfeed.planner.syntax import build_refusal, name_view_in_errors
 
-_TREE_RULES = (push_down_conditions, limit_row_numbers, detach_left_dimensions, order_joins)
+_TREE_RULES = (
+    push_down_conditions,
+    limit_row_numbers,
+    bucket_band_joins,
+    detach_left_dimensions,
+    order_joins,
+)
 _PLAN_RULES = (merge_dimensions, bind_dimensions_late)
 # These remove stored rows that a semijoin could refer to, so they do not apply to a stored plan.
 _STATE_RULES = (stream_stable_stages, aggregate_below_dimensions)

@@ -83,3 +83,5 @@ LEFT JOIN LATERAL (SELECT count(*) AS t FROM db.t2 b WHERE b.k = a.k AND b.n < a
 -- lateral with a domain
 SELECT a.id, l.d, x FROM db.t0 a JOIN LATERAL (SELECT b.d FROM db.t1 b WHERE b.k = a.k AND b.n <> a.n ORDER BY b.d LIMIT 2) l ON l.d > 0,
 LATERAL (SELECT a.n * 2 AS x);
+-- rollup of a computed column
+SELECT m, k, k + 1 AS next, count(*) AS c FROM (SELECT k, k + 1 AS m FROM db.t0) GROUP BY ROLLUP (k, m);

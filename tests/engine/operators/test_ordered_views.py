@@ -6,16 +6,27 @@ from random import Random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from crossfeed.columnar.indexed_table import IndexedTable
 from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.operators import group_summary, window
 from crossfeed.engine.ordering import ordered_index
 from crossfeed.model.changes import Changes
+from crossfeed.model.types import SourceType
+from crossfeed.planner.rules import bucket_band_joins
+from tests.engine import test_groups
 from tests.engine.literal_tables import LiteralTables, count_view_rows
 from tests.engine.operators.test_operators import SEED_COUNT, check_through_faults, read_views
 from tests.engine.operators.test_ties import verify_literal_view
+from tests.engine.partial_view import PartialView
 from tests.engine.random_view import RandomView
-from tests.engine.random_windows import ChangingTables, generate_as_of_view, generate_window_view
+from tests.engine.random_windows import (
+    ChangingTables,
+    generate_as_of_view,
+    generate_band_view,
+    generate_window_view,
+)
 from tests.engine.reference import assert_verification_passes
 from tests.engine.restartable_cluster import RestartableCluster
 from tests.engine.test_subquery_errors import create_tables
@@ -41,7 +52,7 @@ def test_view_is_exact_through_rollbacks_and_resizes(seed, title, tmp_path):
     assert_verification_passes(cluster, view.view_sql, view.describe_table, view.read_rows, tmp_path)
 
 
-@pytest.mark.parametrize("generate_view", [generate_window_view, generate_as_of_view])
+@pytest.mark.parametrize("generate_view", [generate_window_view, generate_as_of_view, generate_band_view])
 @pytest.mark.parametrize("seed", range(15 * SEED_COUNT))
 def test_random_view_is_exact_at_every_version(seed, generate_view, tmp_path):
     """With ties, the reference is `verify`, which gives DuckDB the same tie breaker."""
@@ -114,6 +125,73 @@ def test_latest_row_under_a_comparison_of_casts(query, condition):
     subquery = query.format(f"FROM db.t u WHERE u.id // 9 = t.id // 9 AND {condition}")
     sql = f"SELECT id, ({subquery}) AS x FROM db.t"
     assert count_view_rows(tables.load_view(sql)) == tables.compute_expected_rows(sql)
+
+
+@pytest.mark.parametrize("is_enabled", [True, False])
+def test_band_join_tests_only_nearby_pairs(is_enabled, monkeypatch):
+    monkeypatch.setattr(bucket_band_joins, "IS_ENABLED", is_enabled)
+    days = "CASE range WHEN 0 THEN 'infinity' WHEN 1 THEN '-infinity' ELSE DATE '1969-09-01' + range::INT END"
+    tables = LiteralTables(t=("id BIGINT; day DATE", 300, f"SELECT range, {days} FROM range(300)"))
+    sql = "SELECT a.id, b.id AS x FROM db.t a JOIN db.t b ON b.day BETWEEN a.day - 1 AND a.day + 1"
+    pair_counts, find_candidates = [], IndexedTable.find_candidates
+
+    def count_pairs(*arguments):
+        rows, slots = find_candidates(*arguments)
+        pair_counts.append(len(rows))
+        return rows, slots
+
+    monkeypatch.setattr(IndexedTable, "find_candidates", count_pairs)
+    assert count_view_rows(tables.load_view(sql)) == tables.compute_expected_rows(sql)
+    assert (sum(pair_counts) <= 10 * 300) == is_enabled
+
+
+def test_source_types_keep_their_order_and_digits(tmp_path):
+    rows = "VALUES (1, '10.50', 'b', 'low'), (2, '-0.125', 'A', 'high'), (3, '9', 'a', 'low')"
+    tables = LiteralTables(t=("id BIGINT; v VARCHAR; c VARCHAR; e VARCHAR", 100, rows))
+    types = [None, SourceType("numeric"), SourceType("citext"), SourceType("enum", labels=("low", "high"))]
+    [table] = tables.descriptions
+    columns = tuple(replace(c, source_type=item) for c, item in zip(table.schema.columns, types, strict=True))
+    tables.descriptions = [replace(table, schema=replace(table.schema, columns=columns))]
+    windows = """SELECT id, sum(v) OVER w AS s, max(v) OVER w AS m, rank() OVER (ORDER BY c) AS r,
+        lag(e, 1, 'high') OVER w > 'low' AS h,
+        avg(v) OVER w = 10.5 AS a FROM db.t WINDOW w AS (ORDER BY id)"""
+    groups = """SELECT c, string_agg(e, '' ORDER BY e) AS s, median(v) AS m, first(v ORDER BY v DESC) + 1 AS f
+        FROM db.t GROUP BY ROLLUP (c)"""
+    expected_rows = {
+        windows: [
+            (1, "10.50", "10.50", 3, True, True),
+            (2, "10.375", "10.50", 1, False, False),
+            (3, "19.375", "10.50", 1, True, False),
+        ],
+        groups: [
+            ("b", "low", 10.5, "11.50"),
+            ("A", "lowhigh", 4.4375, "10"),
+            (None, "lowlowhigh", 9, "11.50"),
+        ],
+    }
+    for index, (sql, expected) in enumerate(expected_rows.items()):
+        cluster = tables.load_view(sql)
+        assert count_view_rows(cluster) == dict.fromkeys(expected, 1)
+        (directory := tmp_path / str(index)).mkdir()
+        verify_literal_view(tables, cluster, sql, directory)
+
+
+@pytest.mark.parametrize("seed", range(3 * SEED_COUNT))
+def test_views_over_partial_mirrors_are_exact(seed):
+    partial = PartialView(
+        seed, Random(seed).choice([sql for sql in VIEWS.values() if "db.t1" in sql or "VALUES" in sql])
+    )
+    for run_version in [partial.load, *[partial.run_one_step_version] * 3, partial.widen_mirrors]:
+        run_version()
+        partial.commit_exact_version()
+
+
+@pytest.mark.parametrize("seed", range(4 * SEED_COUNT))
+def test_views_share_a_group(seed, monkeypatch):
+    monkeypatch.setattr(test_groups, "VIEWS", VIEWS)
+    test_groups.test_views_are_exact_while_others_join_and_leave(
+        seed, ["listed", "listed", "copy", "layer"], [2]
+    )
 
 
 def test_running_sum_of_doubles_is_rounded_once():

@@ -1,4 +1,4 @@
-"""TPC-H's 22 queries, without their final ORDER BY and LIMIT, as views over three stores."""
+"""TPC-H's 22 queries as views over three stores."""
 
 import json
 import time

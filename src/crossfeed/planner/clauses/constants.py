@@ -45,6 +45,8 @@ def bind_constant_table(table: Node, sandbox: Sandbox) -> FromItem:
             raise build_refusal(
                 "a subquery, COLLATE or a cast to numeric without a precision, in VALUES or a table function,"
             )
+    if table["type"] == "EXPRESSION_LIST" and reads_columns(table):
+        raise build_refusal("a column or a lambda in VALUES", "Use unnest() of a list.")
     sql = sandbox.format_query(sandbox.parse_query("SELECT *") | {"from_table": table})
     variables = [
         Variable(column.name, "INTEGER" if column.type == NULL_TYPE else column.type)

@@ -88,6 +88,7 @@ class Grouping:
         self._calls: dict[Call, Variable] = {}
         self._summaries: dict[DerivedCall, Variable] = {}
         self._sets = sets
+        self._column_keys: set[str] = set()
         self._omissions: dict[Variable, Bound] = {}  # For each key, whether a group's set lacks it.
 
     def add_hidden_key(self, value: Scalar) -> Scalar:
@@ -108,8 +109,9 @@ class Grouping:
         elif bound.value.type in ("FLOAT", "DOUBLE"):
             result = self._restore_sign(bound, result)
         if self._sets:
-            if is_constant or get_identity(bound.value) in self._key_values:
+            if not bound.value.variables or get_identity(bound.value) in self._key_values:
                 raise build_refusal("a constant or repeated key in GROUPING SETS, ROLLUP or CUBE")
+            self._column_keys |= {get_identity(bound.value)} if node["class"] == "COLUMN_REF" else set()
             syntax = self._state.build_syntax("grouping($1)", key.syntax)
             omission = Bound(Scalar.from_variable(Variable("grouping", "BIGINT")), syntax)
             self._omissions[stored.value.variables[0]] = omission
@@ -195,7 +197,10 @@ class Grouping:
             return self._state.create_reference(key)
         if self._key_values and is_scalar(node) and parameters.isdisjoint(_collect_names(node)):
             with suppress(ConfigError):  # A part of a lambda cannot be bound by itself.
-                if key := self._key_values.get(get_identity(self._bind_value(node).value)):
+                identity = get_identity(self._bind_value(node).value)
+                # In a grouping set, a subquery's column can be NULL where its expression is not.
+                is_other_key = self._sets and identity in self._column_keys and node["class"] != "COLUMN_REF"
+                if not is_other_key and (key := self._key_values.get(identity)):
                     return self._state.create_reference(key)
         return None
 

@@ -199,7 +199,9 @@ class SelectBinder:
         ):
             return
         if any(part["class"] == "WINDOW" for w in windows.values() for part in [*iterate_expression(w)][1:]):
-            raise ConfigError("window function calls cannot be nested")
+            raise build_refusal(
+                "a window function in another, or in the ORDER BY of a LIMIT,", "Nest subqueries."
+            )
         keys = [inner for _, inner in self._correlation]
         binder = WindowBinder(self._state, self._bind_value, keys, self._group_keys)
         bound = {sql: binder.bind_window(node) for sql, node in windows.items()}

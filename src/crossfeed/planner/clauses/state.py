@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX
 from crossfeed.model.types import SourceType, get_carried_type
+from crossfeed.planner.bands import find_bands
 from crossfeed.planner.expressions import bind_expression
 from crossfeed.planner.join_keys import build_keys, build_ordered_keys
 from crossfeed.planner.logical import AsOfRequest, Block, Inequality, Predicate
@@ -107,7 +108,10 @@ class QueryState:
             for side, operand, key in zip(("left", "right"), (left, right), keys or (), strict=False):
                 if operand.type == "VARCHAR" != key.type:  # `verify` can suppress only an explicit cast.
                     syntax[side] = self.build_syntax(f"CAST($1 AS {key.type})", syntax[side])
-        return Predicate(condition, frozenset(self.block.scans), keys, self._find_inequality(node)), syntax
+        bands = find_bands(node, lambda part: bind_expression(part, self.scope, self.sandbox), self.sandbox)
+        return Predicate(
+            condition, frozenset(self.block.scans), keys, self._find_inequality(node), bands
+        ), syntax
 
     def _find_inequality(self, node: Node) -> Inequality | None:
         """Recognize `a < b` and `a < b OR (a = b AND c <= d)` between columns, in any direction."""

@@ -8,6 +8,7 @@ from msgspec.structs import replace as replace_reach
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.operations import Reach
+from crossfeed.planner.bands import MAX_INTERVAL_SECONDS
 from crossfeed.planner.clauses.aggregate_calls import (
     CallTemplate,
     FrameAggregates,
@@ -55,11 +56,6 @@ _ORDERED_AGGREGATES = ("list", "string_agg", "any_value")
 _MAX_ROW_REACH = 1 << 40
 _INTEGER_TYPES = ("TINYINT", "SMALLINT", "INTEGER", "BIGINT")
 _UNITS_PER_SECOND = {"DATE": 1 / 86_400, "TIMESTAMP": 10**6, "TIMESTAMP WITH TIME ZONE": 10**6}
-# `epoch` counts 30 days for a month. An interval with a negative part may reach to either side of a row.
-_MAX_INTERVAL_SECONDS = (
-    "CASE WHEN NOT contains(CAST($1 AS VARCHAR), '-') "
-    "THEN epoch($1) + (12 * year($1) + month($1)) * 86400 END"
-)
 
 
 @dataclass
@@ -233,7 +229,7 @@ class WindowBinder:
         if unit == "ROWS":
             template = f"CASE WHEN CAST($1 AS BIGINT) <= {_MAX_ROW_REACH} THEN CAST($1 AS BIGINT) END"
         elif offset.value.type == "INTERVAL" and key_type in _UNITS_PER_SECOND:
-            template = f"{_MAX_INTERVAL_SECONDS} * {_UNITS_PER_SECOND[key_type]} + 1"
+            template = f"{MAX_INTERVAL_SECONDS} * {_UNITS_PER_SECOND[key_type]} + 1"
         elif key_type in (*_INTEGER_TYPES, "DATE") and offset.value.type in _INTEGER_TYPES:
             template = "$1"
         else:
