@@ -20,6 +20,7 @@ Each has the problem, the options, their figures and the choice.
 - [The control plane at hundreds of nodes](cluster/control-plane.md)
 - [One copy of the definitions, and metadata of any size](cluster/definitions.md)
 - [Throughput from the sources to a SQL client](cluster/end-to-end-throughput.md)
+- [Groups: a shared mirror is a build, and each view has its own phase](cluster/groups.md)
 - [Slow nodes](cluster/slow-nodes.md)
 - [Tail latency](cluster/tail-latency.md)
 - [Takeovers, catch-up and restarts](cluster/takeovers.md)
@@ -39,6 +40,7 @@ Each has the problem, the options, their figures and the choice.
 - [Late-bound dimensions](engine/late-binding.md)
 - [The engine as a graph of operators](engine/operator-graph.md)
 - [Aggregates, subqueries and other operators](engine/operators.md)
+- [Windows, as-of joins and quantiles on one ordered index](engine/ordered-operators.md)
 - [Worker state that need not fit in memory](engine/worker-state.md) *(superseded in part)*
 
 ## export
@@ -102,7 +104,7 @@ Each has the problem, the options, their figures and the choice.
 
 ## storage
 
-- [Format 3: groups, explicit phases, and objects that are sufficient](storage/format-3.md)
+- [Format 3: groups, explicit phases, and objects that are sufficient](storage/format-3.md) *(superseded in part)*
 - [Checksums of local files](storage/local-checksums.md)
 - [Stored layers, manifests and takeover](storage/storage.md)
 

@@ -30,6 +30,7 @@ from crossfeed.model.errors import (
 from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableSchema
 from crossfeed.planner.references import find_references
+from crossfeed.planner.state_growth import list_growth_warnings
 from crossfeed.serving.sql.postgres.programs import locate_programs
 from crossfeed.serving.sql.postgres.server import PostgresServer
 from crossfeed.serving.wire.startup import Authenticator
@@ -265,6 +266,7 @@ class _SourceChecker:
             with result.collect_error():
                 definition = resolve_definition(self._config, name, self._catalog, self._sources)
                 result.detail = describe_origin(definition, self._catalog)
+                result.warnings += list_growth_warnings(definition.plan)
                 yield definition
 
     def _check_shard(self, shard_id: ShardId) -> None:

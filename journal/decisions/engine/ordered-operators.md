@@ -1,0 +1,65 @@
+# Windows, as-of joins and quantiles on one ordered index
+
+## Problem
+
+A new user's 26 ordinary views were tried as written, and 16 were refused: five for window functions, three for aggregates, one
+each for `ASOF JOIN`, `VALUES`, `LATERAL`, `EXCEPT` and `ROLLUP`, and three for the clock. The documented rewrite of a running
+total stored every pair, and passed 9 GB on 129,000 rows. With this design 23 are exact as written. The clock is not built.
+
+## Design
+
+| Part | Job |
+|---|---|
+| `OrderedIndex` | A two-level B+ tree of fixed-width entries with ranks, updated in sorted batches by Numba kernels |
+| `SortedRows` | Encodes a group's salted 96-bit hash, the sort keys and the slot as bytes that sort. It is a cache |
+| `Window` | Finds the affected rows by each function's `Reach`, and lets DuckDB evaluate those segments |
+| `AsOfMatch` | Gives each left row the nearest right *time*. An ordinary join then fetches the row |
+| `GroupSummary` | Aggregates changed groups again. Quantiles of large groups read two rows by rank |
+| `ConstantRows` | `VALUES`, series and `SELECT` without `FROM` |
+
+`LATERAL` is the existing decorrelation. Grouping sets are a union of aggregates. `EXCEPT` and `INTERSECT` count the sides of a
+union. A running-total subquery is a `Window` read through an `AsOfMatch`. Variances are exact sums. A band join is an `Unnest`
+of buckets and an equality, so the join operator did not change.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who evaluates a window | DuckDB, on segments | Kernels for each function and frame. In a profile of `lag`, DuckDB was 8% of the step, and the index's searches 36% |
+| Small partitions | The same index | Reading them whole by hash: a second path, and 10 to 100 rows read for each change of a `lag` |
+| What `AsOfMatch` emits | The time | The right row. Padding, error cells, ties and late-bound dimensions would all be written again |
+| Group identity | 96 salted bits | The stored 64-bit hash, whose collisions can be constructed; or a dictionary of keys, which costs a probe and garbage collection |
+| Sums of doubles in frames | Two 90-bit integer parts, and a list of the rare values outside them | DuckDB's own sum, whose digits depend on where a segment starts, so that `verify` would differ. An exact sum of a list for each row is quadratic |
+| Interpolating a quantile | DuckDB, on the two neighbors, with the fraction's remainder as a constant | The formula in SQL. `lo*(1-d)+hi*d` differed from DuckDB in 476 of 3,001 groups of doubles at 0.95, and `lo+(hi-lo)*d` in 552. The chosen form differed in none |
+| End of a running function's effect | Trials of 1, 16, 256... rows, until a stored result is reproduced | Always the whole suffix: an update of an unrelated column then recomputed all later ranks |
+
+## Measurements
+
+One dataflow in one thread, 1M orders, steps of 20,000 changes (30% inserts, 65% updates, 5% deletes), in the views of
+`benchmarks/worker_workloads.py`. CPU time of single runs on a machine with a load of 60 to 90, so they are upper bounds. A plain
+grouped `sum` took 2.9 us a change.
+
+| View | us a change | View rows written for each |
+|---|---|---|
+| `lag`, with 30% of the rows in one partition | 9.4 | 2.3 |
+| `as-of` | 8.6 | 1.2 |
+| `running-total`, partitions of 10 | 11.0 | 5.2 |
+| `rank`, partitions of 10 | 10.1 | 4.1 |
+| `moving-sum` of 7 rows | 12.8 | 5.1 |
+| `string-agg` | 7.9 | 0.8 |
+| `stddev` | 12.1 | 0.5 |
+| `rollup` | 5.2 | 0.5 |
+| `except` | 2.6 | 0.3 |
+
+Searching from the previous result, and growing the page pool by `mremap`, together took `lag` from 10.4 us (profiled) to 9.4.
+They were not measured apart. The floor is about the 3 us of the stages around the operator, plus one cold search and one page
+rewrite, about 1 us. What stands in the way: a window makes eight separate searches for each change, where one search and a walk
+over adjacent entries would do.
+
+## Wrong guesses
+
+- The first as-of benchmark ran at 3,500 changes/s. Its right side ended before 70% of the left rows, so each append really did
+  change all of those.
+- A constant column of a subquery was assumed to need no key in `ROLLUP`. Its total row showed the constant and not NULL. It is refused.
+- An error in a running aggregate's argument first marked every outer row of its key, which blocked views that the plan with all
+  pairs did not. Such rows now keep their time in the index, and a test compares the two plans under errors.
