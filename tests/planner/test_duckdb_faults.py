@@ -30,7 +30,10 @@ def test_verification_expects_the_right_rows(tmp_path, condition):
         read_view_rows=lambda: [pa.table({"id": condition.expected_ids})],
         read_mirror_rows=lambda mirror, shard: [rows],
     )
-    definition = SimpleNamespace(name="report", plan=plan_sql(sql, [table]), planned_columns={})
+    plan = plan_sql(sql, [table])
+    definition = SimpleNamespace(
+        name="report", plan=plan, planned_columns={}, list_read_mirrors=lambda: plan.mirrors
+    )
     with open_scratch_database(tmp_path) as database:
         assert not compare_with_join(
             database, definition, version, {"report": sql}, create_describer([table])
