@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from crossfeed.columnar.indexed_table import IndexedTable
 from crossfeed.engine.expressions import ExpressionEvaluator
+from crossfeed.engine.joins.join_index import JoinIndex
 from crossfeed.engine.operators import group_summary, window
 from crossfeed.engine.ordering import ordered_index
 from crossfeed.model.changes import Changes
@@ -133,16 +133,16 @@ def test_band_join_tests_only_nearby_pairs(is_enabled, monkeypatch):
     days = "CASE range WHEN 0 THEN 'infinity' WHEN 1 THEN '-infinity' ELSE DATE '1969-09-01' + range::INT END"
     tables = LiteralTables(t=("id BIGINT; day DATE", 300, f"SELECT range, {days} FROM range(300)"))
     sql = "SELECT a.id, b.id AS x FROM db.t a JOIN db.t b ON b.day BETWEEN a.day - 1 AND a.day + 1"
-    pair_counts, find_candidates = [], IndexedTable.find_candidates
+    pair_counts, iterate_matches = [], JoinIndex.iterate_matches
 
     def count_pairs(*arguments):
-        rows, slots = find_candidates(*arguments)
-        pair_counts.append(len(rows))
-        return rows, slots
+        for rows, slots in iterate_matches(*arguments):
+            pair_counts.append(len(rows))
+            yield rows, slots
 
-    monkeypatch.setattr(IndexedTable, "find_candidates", count_pairs)
+    monkeypatch.setattr(JoinIndex, "iterate_matches", count_pairs)
     assert count_view_rows(tables.load_view(sql)) == tables.compute_expected_rows(sql)
-    assert (sum(pair_counts) <= 10 * 300) == is_enabled
+    assert 0 < sum(pair_counts) <= 10 * 300 if is_enabled else sum(pair_counts) >= 300**2
 
 
 def test_source_types_keep_their_order_and_digits(tmp_path):
