@@ -56,6 +56,14 @@ They were not measured apart. The floor is about the 3 us of the stages around t
 rewrite, about 1 us. What stands in the way: a window makes eight separate searches for each change, where one search and a walk
 over adjacent entries would do.
 
+From 1M to 10M rows, in one later run each at a load of over 100, `lag` went from 10.0 to 15.7 us a change (1.57 times), and
+`running-total` from 12.0 to 20.1 (1.68 times). The target is 1.5. The view rows written for each change grew by 1.17 and 1.46
+times, because fewer changes of a step share a row. `large-median` took 12.1 us with whole groups, and 8.3 by rank.
+
+One whole pipeline ran `lag` on 10M rows with a partition of 3M, at 33,000 changes/s. It was exact, and its workers peaked at
+2.6 GB. Its lag was 5.4 s at the median and 9.1 s at p99, while all of its processes got 0.82 cores on a machine with a load of
+127. So the target of 2 s is not shown. Repeat `benchmarks/pipeline.py operators` and `shape appends` on idle cores.
+
 ## Wrong guesses
 
 - The first as-of benchmark ran at 3,500 changes/s. Its right side ended before 70% of the left rows, so each append really did
@@ -63,3 +71,4 @@ over adjacent entries would do.
 - A constant column of a subquery was assumed to need no key in `ROLLUP`. Its total row showed the constant and not NULL. It is refused.
 - An error in a running aggregate's argument first marked every outer row of its key, which blocked views that the plan with all
   pairs did not. Such rows now keep their time in the index, and a test compares the two plans under errors.
+- Any cast of a subquery's time was assumed to keep its order, which `TIMESTAMP` to `TIME` does not. An independent test found the wrong rows.
