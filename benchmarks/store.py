@@ -157,6 +157,7 @@ def main(rows: int = 10_000_000, ordered: bool = True, versions: int = 200):
         seconds = sum(
             measure_cpu_seconds(table.apply_delta, build_orders(ids, rows, ordered, False)) for ids in batches
         )
+        table.fact.build_index(rows)
         sizes = (
             sum(s.byte_count for s in table.freeze_version().fact.segments) / rows,
             table.fact.key_index.byte_count / rows,

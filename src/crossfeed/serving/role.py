@@ -234,10 +234,22 @@ def _serve_views(
         try:
             listeners = bind_listeners(*node.listen_address)
             await source.wait_until_loaded()
-            await asyncio.gather(*(accept_clients(listener, router.add_client) for listener in listeners))
+            accepting.extend(
+                asyncio.create_task(accept_clients(item, router.add_client)) for item in listeners
+            )
+            finished, _ = await asyncio.wait(accepting, return_when=asyncio.FIRST_COMPLETED)
+            if not (task := finished.pop()).cancelled():
+                task.result()
         except OSError as error:
             raise describe_bind_error(node.listen_address, error) from None
 
+    async def drain_clients() -> None:
+        for task in accepting:
+            task.cancel()
+        await router.drain_sessions()
+
+    accepting: list[asyncio.Task[None]] = []
+    node.shutdown.add_handover(drain_clients)
     link = CoordinatorLink(node, handle_message, source.build_report)
     upper_bounds = UpperBoundWriter(node.storage.metadata)
     router = ClientRouter(pool, node.config.gateway.max_connections)

@@ -192,6 +192,18 @@ def test_users_limit_spans_the_readers_and_the_excess_is_refused(shop, connectio
         assert connections[1].execute("SELECT count(*) FROM crossfeed.positions").fetchone()[0]
 
 
+def test_sigterm_lets_a_running_statement_end(shop, connections):
+    busy, idle, _ = connections
+    writer = shop.pipeline.get_role_processes()["gateway"][0]
+    busy.pgconn.send_query(b"SELECT pg_sleep(3), 7")
+    writer.terminate()
+    assert busy.pgconn.get_result().get_value(0, 1) == b"7"
+    with pytest.raises(psycopg.errors.AdminShutdown):
+        idle.execute("SELECT 1")
+    wait_until(lambda: not is_process_alive(writer))
+    shop.wait_until_exact()
+
+
 def test_readers_end_with_the_writer(shop):
     readers = list_readers(shop)
     readers[0].suspend()

@@ -88,13 +88,17 @@ def test_backlog_is_applied_as_one_delta(history, context, pool):
     history.check_rows(context, replica)
 
 
+@pytest.mark.parametrize("thread_count", [0, 3])
 @pytest.mark.parametrize("max_batch_bytes", [1, 5000, 2**30])
-def test_backlog_continues_after_an_unreadable_piece(history, context, pool, monkeypatch, max_batch_bytes):
+def test_backlog_continues_after_an_unreadable_piece(
+    history, context, pool, monkeypatch, max_batch_bytes, thread_count
+):
     def replace_object(contents):
         history.store.delete([name])
         history.store.put(name, contents)
 
     monkeypatch.setattr(table_replica, "_MAX_BATCH_BYTES", max_batch_bytes)
+    monkeypatch.setattr(table_replica, "choose_thread_count", lambda row_count: thread_count)
     replica = history.load_replica(pool, partitions := split_partitions(2)[1])
     history.commit_layers(12)
     data = history.store.get(name := history.manifest.layers[7][-1].extent.object_name)
@@ -117,3 +121,16 @@ def test_threads_load_a_shard_that_splits_the_workers_ranges(history, context, p
     history.commit_layers(4)
     replica.advance_to(history.record)
     history.check_rows(context, replica, partitions)
+
+
+def test_threads_apply_a_large_backlog_without_an_index(history, context, pool, monkeypatch):
+    for module in (fact_table, table_replica):
+        monkeypatch.setattr(module, "choose_thread_count", lambda row_count: 3)
+    monkeypatch.setattr(table_replica, "_MAX_BATCH_BYTES", 5000)
+    monkeypatch.setattr(fact_table, "_MIN_BACKGROUND_ROW_COUNT", 1)
+    monkeypatch.setattr(fact_table, "_MIN_BULK_ROW_COUNT", 0)
+    replica = history.load_replica(pool)
+    history.commit_layers(12)
+    replica.advance_to(history.record)
+    assert replica.table.fact.key_index is None
+    history.check_rows(context, replica)

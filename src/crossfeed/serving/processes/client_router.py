@@ -36,6 +36,15 @@ class ClientRouter:
         for key in [key for key, owner in self._readers.items() if owner is reader]:
             self._close_connection(key)
 
+    async def drain_sessions(self) -> None:
+        """Call it once no more clients are added."""
+        for task in self._tasks:
+            task.cancel()
+        readers = set(self._readers.values())
+        await asyncio.gather(
+            *(item.channel.request(messages.DrainSessions()) for item in readers), return_exceptions=True
+        )
+
     def handle_message(self, message: Any) -> Awaitable[Any] | None:
         match message:
             case messages.OpenSession(key):

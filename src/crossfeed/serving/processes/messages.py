@@ -55,6 +55,10 @@ class CallResult(NamedTuple):
     result: Update | Failure
 
 
+class DrainSessions(NamedTuple):
+    """A request, which returns once the reader has no session."""
+
+
 class ExecuteFragment(NamedTuple):
     """A request. `version` has the table's version."""
 

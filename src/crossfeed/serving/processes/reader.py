@@ -184,6 +184,8 @@ class _Reader:
                 self._calls.pop(call_id).set_result(self._subscriber.load_value(update))
             case messages.CancelStatement(key) if self._sessions:
                 self._sessions.cancel_statement(key)
+            case messages.DrainSessions() if self._sessions:
+                return self._sessions.drain_sessions()
             case messages.ExecuteFragment():
                 return self._execute_fragment(message)
         return None

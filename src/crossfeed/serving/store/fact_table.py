@@ -51,7 +51,7 @@ _MAX_SEGMENT_COUNT = 2**32 // MAX_SEGMENT_ROW_COUNT
 _MAX_DICTIONARY_LENGTH = 2**17
 _MAX_DICTIONARY_BYTES = 8 << 20
 _MIN_RANGE_FILTER_COUNT = 64
-_MIN_BACKGROUND_ROW_COUNT = 2_000_000
+_MIN_BACKGROUND_ROW_COUNT, _MIN_BULK_ROW_COUNT = 2_000_000, 1_000_000
 _INDEX_GROWTH_LOAD = 0.95
 """The share of its capacity at which a large index gets a successor."""
 _LONG_HOLD_VERSION_COUNT = 200
@@ -106,7 +106,7 @@ class FactTable:
     """Rows of `arrow_types` that have `key_count` further int64 columns. For one thread at a time.
 
     Attributes:
-        key_index: None while the first index of a restored table is being built.
+        key_index: None after a restart or a bulk load, until one has been built in the background.
     """
 
     def __init__(self, buffers: BufferGroup, arrow_types: Sequence[pa.DataType], key_count: int) -> None:
@@ -146,8 +146,7 @@ class FactTable:
         self._segments = {segment.number: segment for segment in segments}
         self._live_counts = {segment: deleted_rows.count_live_rows(segment) for segment in segments}
         self.key_index = None
-        if not self._start_index_build():
-            self._build_index(self.row_count)
+        self._reserve_index(0)
 
     def insert_rows(
         self, tables: Iterable[pa.Table], get_columns: Callable[[pa.Table], list[pa.Array]], row_count: int
@@ -161,12 +160,12 @@ class FactTable:
             columns = [[self._encode_column(index, array)] for index, array in enumerate(get_columns(table))]
             return list(self._build_rows(columns, np.arange(len(table))))
 
-        self._reserve_index(self.row_count + row_count)
+        self._reserve_index(row_count)
         for parts in map_in_threads(build_rows, tables, choose_thread_count(row_count)):
             for built in parts:
                 addresses = self._add_segment(built)
                 if self.key_index and not self.key_index.insert_rows(built.hashes, addresses):
-                    self._build_index(max(self.row_count, self.key_index.capacity))
+                    self.build_index(max(self.row_count, self.key_index.capacity))
         self._changed_count += row_count
 
     def delete_keys(self, keys: Sequence[pa.Array]) -> None:
@@ -202,6 +201,16 @@ class FactTable:
         ):
             row_budget -= sum(self._live_counts[segment] for segment in segments)
             self._rewrite_segments(segments)
+
+    def build_index(self, expected_row_count: int) -> None:
+        self.key_index = None  # Its memory is freed first.
+        self.key_index = fill_key_index(
+            KeyIndex(len(self._key_indexes)),
+            self._segments.values(),
+            self._bitmaps.current,
+            expected_row_count,
+            choose_thread_count(self.row_count),
+        )
 
     def read_live_words(self, index: int) -> Iterator[Words]:
         """Yield the live rows of a column that always has words."""
@@ -242,37 +251,28 @@ class FactTable:
                 self._full_dictionaries.add(index)
         return array if (words := encode_words(array)) is None else words
 
-    def _reserve_index(self, row_count: int) -> None:
-        self._finish_index_build(is_needed=bool(self.key_index and row_count > self.key_index.capacity))
+    def _reserve_index(self, added_count: int) -> None:
+        """A large table never waits for an index. During a bulk load, which would outgrow it, it has none."""
+        self._finish_index_build()
+        row_count = self.row_count + added_count
         if self.key_index and row_count > self.key_index.capacity:
-            self._build_index(row_count)
-        elif self.key_index and row_count > _INDEX_GROWTH_LOAD * self.key_index.capacity:
-            self._start_index_build()
-
-    def _build_index(self, expected_row_count: int) -> None:
-        self.key_index = fill_key_index(
-            self.key_index or KeyIndex(len(self._key_indexes)),
-            self._segments.values(),
-            self._bitmaps.current,
-            expected_row_count,
-            choose_thread_count(self.row_count),
-        )
-
-    def _start_index_build(self) -> bool:
-        """Return false if the table is so small that a version can wait for its index."""
-        if not self._index_build and self.row_count >= _MIN_BACKGROUND_ROW_COUNT:
+            self.key_index = None
+        if row_count < _MIN_BACKGROUND_ROW_COUNT:
+            if not self.key_index:
+                self.build_index(row_count)
+        elif not (self._index_build or added_count >= _MIN_BULK_ROW_COUNT) and (
+            not self.key_index or row_count > _INDEX_GROWTH_LOAD * self.key_index.capacity
+        ):
             segments, deleted_rows = list(self._segments.values()), self._bitmaps.freeze_version()
             self._index_build = BackgroundIndexBuild(
-                len(self._key_indexes), segments, deleted_rows, self.row_count
+                len(self._key_indexes), segments, deleted_rows, row_count
             )
-        return self._index_build is not None
 
-    def _finish_index_build(self, is_needed: bool = False) -> None:
-        if (build := self._index_build) and (is_needed or build.future.done()):
+    def _finish_index_build(self) -> None:
+        if (build := self._index_build) and build.future.done():
             self._index_build = None
-            self.key_index = build.finish_index(self._segments.values(), self._bitmaps.current)
-            if not self.key_index:
-                self._build_index(self.row_count)
+            if self.row_count <= build.future.result().capacity:
+                self.key_index = build.finish_index(self._segments.values(), self._bitmaps.current)
 
     def _build_rows(self, columns: Sequence[_ColumnParts], rows: Indexes) -> Iterator[_BuiltRows]:
         """Sort the ascending `rows` of `columns`, and encode them."""

@@ -1,7 +1,7 @@
 """Builds a table's key index from its segments, also in the background while versions are applied.
 
-Building takes 60 to 300 ns a row. So a restarted node meanwhile finds deleted keys by scanning, at 4 ns a
-row, and a table that outgrows its index goes on using the old one.
+Building takes 60 to 300 ns a row. So after a restart or a load, deleted keys are meanwhile found by scanning,
+at 4 ns a row, and a table that outgrows its index goes on using the old one.
 """
 
 from collections.abc import Collection, Sequence
@@ -27,7 +27,8 @@ _MULTIPLIER = -0x61C8864680B583EB
 
 def choose_thread_count(row_count: int) -> int:
     """Return the threads for a pass over `row_count` rows, or 0 if it is too short for any."""
-    return min(row_count // (2 * MAX_SEGMENT_ROW_COUNT), count_cores(), _MAX_THREAD_COUNT)
+    segment_count = row_count // MAX_SEGMENT_ROW_COUNT
+    return min(segment_count, count_cores(), _MAX_THREAD_COUNT) if segment_count > 1 else 0
 
 
 def _read_keys(segment: ColumnSegment, key_count: int, positions: Indexes | None = None) -> list[Words]:
@@ -64,7 +65,7 @@ def fill_key_index(
 
 
 class BackgroundIndexBuild:
-    """Indexes the `row_count` live rows of one version. `deleted_rows` must be frozen."""
+    """Indexes the live rows of one version, with space for `row_count`. `deleted_rows` must be frozen."""
 
     def __init__(
         self, key_count: int, segments: Sequence[ColumnSegment], deleted_rows: DeletedRows, row_count: int

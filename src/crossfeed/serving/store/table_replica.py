@@ -3,12 +3,13 @@
 import itertools
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 
 import pyarrow as pa
 
 from crossfeed.columnar.cancellation import DeletedKeys
-from crossfeed.model.concurrency import prefetch_items
+from crossfeed.model.concurrency import map_in_threads, prefetch_items
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.model.spans import record_wait
 from crossfeed.serving.store.buffers import BufferPool
@@ -82,7 +83,7 @@ class TableReplica:
 
     def advance_to(self, record: ViewRecord) -> int:
         """Return the stored size of what was applied. ObjectNotFoundError means that it was collected."""
-        fact_range = self._ranges[self.record.stored_view.fact.name]
+        fact_range = self._ranges[fact_name := self.record.stored_view.fact.name]
         with record_wait("object reads"):
             _, layers = read_added_layers(self._store, record.manifest, [self.record.manifest], fact_range)
         for layer in layers:
@@ -91,15 +92,25 @@ class TableReplica:
         self.record, pending = record, tuple(self._pending)
         with record_wait("object reads"):
             prefetched = prefetch_layers(self._store, [pending], self._ranges) if pending else {}
-        batch, byte_count = [], 0
-        for piece, table in read_pieces(self._store, pending, self._ranges, prefetched):
-            batch.append((piece, table))
-            byte_count += table.get_total_buffer_size()
-            if byte_count > _MAX_BATCH_BYTES or len(batch) == len(self._pending):
-                self.table.apply_delta(_fold_pieces(batch))
-                for _ in batch:
-                    self._pending.popleft()
-                batch, byte_count = [], 0
+        fact_pieces = (piece for piece in pending if piece.relation == fact_name)
+        thread_count = choose_thread_count(
+            int(sum(abs(_estimate_added_rows(item, fact_range)) for item in fact_pieces))
+        )
+        # A batch has a segment for each thread. About five batches are in memory.
+        max_bytes = max(
+            min(thread_count * _MAX_BATCH_BYTES, self.table.buffers.pool.max_bytes // 20), _MAX_BATCH_BYTES
+        )
+        read_some = partial(read_pieces, self._store, ranges=self._ranges, prefetched=prefetched)
+        tables = read_some(pending)
+        if thread_count:  # `read_pieces` decodes small pieces in the caller's thread.
+            tables = map_in_threads(lambda piece: next(read_some([piece])), pending, 2 * thread_count)
+        batches = _group_pieces(tables, max_bytes)
+        batches = prefetch_items(batches) if thread_count else batches
+        deltas = ((len(batch), _fold_pieces(batch, fact_name, thread_count)) for batch in batches)
+        for piece_count, delta in prefetch_items(deltas) if thread_count else deltas:
+            self.table.apply_delta(delta)
+            for _ in range(piece_count):
+                self._pending.popleft()
         return sum(piece.extent.size for piece in pending)
 
     def freeze_version(self) -> TableVersion:
@@ -132,12 +143,54 @@ def _estimate_added_rows(piece: Piece, partitions: PartitionRange) -> float:
     return -row_count if piece.kind == PieceKind.DELETED else row_count
 
 
-def _fold_pieces(pieces: Sequence[tuple[Piece, pa.Table]]) -> dict[str, RelationDelta]:
-    """Return the net effect, so that a node that is behind pays a delta's fixed cost only once."""
-    histories, delta = defaultdict(list), {}
+def _group_pieces(
+    pieces: Iterable[tuple[Piece, pa.Table]], max_bytes: int
+) -> Iterator[list[tuple[Piece, pa.Table]]]:
+    batch, byte_count = [], 0
+    for piece, table in pieces:
+        batch.append((piece, table))
+        byte_count += table.get_total_buffer_size()
+        if byte_count > max_bytes:
+            yield batch
+            batch, byte_count = [], 0
+    if batch:
+        yield batch
+
+
+def _fold_pieces(
+    pieces: Sequence[tuple[Piece, pa.Table]], fact_name: str, thread_count: int
+) -> dict[str, RelationDelta]:
+    """Return the net effect, so that a node that is behind pays a delta's fixed cost only once.
+
+    A fact row is deleted in the partition in which it was inserted, so each range is folded by itself.
+    """
+
+    def fold_range(partitions: PartitionRange) -> RelationDelta:
+        return _fold_history(
+            [
+                (piece, table if partitions.contains(piece.partitions) else partitions.filter_rows(table))
+                for piece, table in fact_history
+                if piece.partitions.overlaps(partitions)
+            ]
+        )
+
+    histories = defaultdict(list)
     for piece, table in reversed(pieces):
-        histories[piece.relation].append((piece.kind == PieceKind.DELETED, table))
-    for name, history in histories.items():
-        inserted = (deleted_keys := DeletedKeys()).cancel_rows(history)
-        delta[name] = RelationDelta(deleted_keys.read_remaining(), [inserted] if inserted else [])
+        histories[piece.relation].append((piece, table))
+    fact_history = histories.pop(fact_name, []) if thread_count else []
+    delta = {name: _fold_history(history) for name, history in histories.items()}
+    if fact_history:
+        ranges = list_stored_ranges([piece for piece, _ in fact_history])
+        parts = list(map_in_threads(fold_range, ranges, thread_count))
+        deleted = [part.deleted_keys for part in parts if part.deleted_keys]
+        inserted = [table for part in parts for table in part.inserted]
+        delta[fact_name] = RelationDelta(pa.concat_tables(deleted) if deleted else None, inserted)
     return delta
+
+
+def _fold_history(history: Sequence[tuple[Piece, pa.Table]]) -> RelationDelta:
+    """`history` has the newest piece first."""
+    batch = [(piece.kind == PieceKind.DELETED, table) for piece, table in history]
+    deleted_keys = DeletedKeys()
+    inserted = deleted_keys.cancel_rows(batch) if batch else None
+    return RelationDelta(deleted_keys.read_remaining(), [inserted] if inserted else [])

@@ -59,6 +59,7 @@ class SessionServer:
         self._directory = directory
         self._connections: dict[bytes, _Connection] = {}
         self._next_poll_at = 0.0
+        self._is_draining = False
 
     async def run(self) -> None:
         """Serve until cancelled. On return, no session uses the database any more."""
@@ -76,6 +77,15 @@ class SessionServer:
             error = SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request")
             target.cancellation.cancel_statement(error)
 
+    async def drain_sessions(self) -> None:
+        """End each session after its running statement."""
+        self._is_draining = True
+        while connections := list(self._connections.values()):
+            for connection in connections:
+                with contextlib.suppress(OSError):
+                    socket.socket.shutdown(connection.client.socket, socket.SHUT_RD)
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
     def find_problem(self) -> str | None:
         """Return why queries fail."""
         problems = filter(None, (server.find_problem() for server in self._context.analyzers.list_servers()))
@@ -87,7 +97,7 @@ class SessionServer:
         if is_due := time.monotonic() >= self._next_poll_at:
             self._next_poll_at = time.monotonic() + _DISCONNECTION_POLL_INTERVAL
             self._context.analyzers.resume_backends()
-        for connection in connections if is_due else ():
+        for connection in connections if is_due and not self._is_draining else ():
             if connection.cancellation.running_seconds and _has_disconnected(connection.client):
                 error = FatalSqlError(SqlState.QUERY_CANCELED, "the client closed the connection")
                 connection.cancellation.cancel_statement(error)
@@ -103,7 +113,7 @@ class SessionServer:
                 connection.terminate(_build_revocation_error(login))
 
     async def _close_connections(self) -> None:
-        error = FatalSqlError(SqlState.ADMIN_SHUTDOWN, "the gateway is shutting down")
+        error = _build_shutdown_error()
         while connections := list(self._connections.values()):
             for connection in connections:
                 connection.terminate(error)
@@ -118,6 +128,10 @@ class SessionServer:
                 except SqlError as error:
                     client.write_error(FatalSqlError(error.state, error.message, error.hint))
                     client.flush()
+                except ConnectionResetError:
+                    if self._is_draining:
+                        client.write_error(_build_shutdown_error())
+                        client.flush()
         finally:
             self._directory.close_connection(key)
             client.close()
@@ -140,6 +154,10 @@ class SessionServer:
             self._directory.open_session(key)
         connection.cancellation.user_name = request.user_name
         Session(client, self._context, request, connection.cancellation, key).serve_messages()
+
+
+def _build_shutdown_error() -> FatalSqlError:
+    return FatalSqlError(SqlState.ADMIN_SHUTDOWN, "the gateway is shutting down")
 
 
 def _build_revocation_error(login: Login) -> FatalSqlError:
