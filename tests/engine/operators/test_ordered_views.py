@@ -219,6 +219,7 @@ def test_variance_keeps_its_digits_beside_a_large_mean():
             "FROM (SELECT ref, text::INT AS v, lag(id) OVER (ORDER BY ref, id) AS x FROM db.e) WHERE ref = 1",
             False,
         ),
+        ("SELECT lag(ref, 99, text) OVER (ORDER BY id) AS x FROM db.e", True),
         ("SELECT median(text::INT) AS x FROM db.e", True),
         ("SELECT (SELECT median(text::INT) FROM db.e WHERE e.ref = o.id) AS x FROM db.o", False),
         ("SELECT o.id FROM db.e ASOF JOIN db.o ON e.text::INT >= o.amount", True),

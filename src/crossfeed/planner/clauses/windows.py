@@ -16,7 +16,7 @@ from crossfeed.planner.clauses.aggregate_calls import (
     format_direction,
 )
 from crossfeed.planner.clauses.derived import DerivedCall, build_window
-from crossfeed.planner.clauses.state import Bound, QueryState
+from crossfeed.planner.clauses.state import NULL_TYPE, Bound, QueryState
 from crossfeed.planner.clauses.ties import bind_tie_breaker
 from crossfeed.planner.logical import Block
 from crossfeed.planner.restrictions import SUPPORTED_AGGREGATES
@@ -175,6 +175,10 @@ class WindowBinder:
                 default.syntax if is_literal else state.create_reference(default),
             ]
             return state.bind_value(state.build_syntax("CASE WHEN $1 THEN $2 ELSE $3 END", *nodes))
+        if len(arguments) == 3 and arguments[2].value.variables and arguments[0].value.type != NULL_TYPE:
+            # A failure of this cast is then an error of its row, and not of the whole window.
+            default = state.bind_template(f"CAST($1 AS {arguments[0].value.type})", arguments[2])
+            arguments = [*arguments[:2], default]
         distance = 1 if len(arguments) == 1 else self._evaluate_constant("CAST($1 AS BIGINT)", arguments[1])
         if distance is None or abs(distance) > _MAX_ROW_REACH:
             reach = Reach(None, None, breaks_ties=True)
