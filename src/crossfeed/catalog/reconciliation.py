@@ -339,6 +339,11 @@ def prune_catalog(views: ViewSnapshot) -> Catalog:
     # A gateway serves the newest build of a name, so that one must outlast the older ones.
     kept = origin_builds | {served[item.name] for item in definitions if item.build in origin_builds}
     kept |= {item.build for item in live}
+    # A new view may share their relations, which must not leave the dataflow before it has joined.
+    changing_groups = {item.group for item in live if item.imports and item.build not in views.records}
+    kept |= {
+        item.build for item in definitions if item.group in changing_groups and item.build in views.records
+    }
     kept |= {build for item in definitions if item.build in kept for build in item.imports.values()}
     return views.catalog.replace_builds(
         narrow_shared_mirrors([item for build, item in builds.items() if build in kept], views)

@@ -218,7 +218,7 @@ class _SourceChecker:
         self._pipeline_id = pipeline_id
         self._catalog = catalog
         self._sources = SourceCatalog(config, pipeline_id)
-        self._view_results = {name: CheckResult(f"view {name}") for name in config.views}
+        self._view_results = {name: CheckResult(f"view {name}") for name in config.served_views}
         self._shard_results = {
             ShardId(name, shard): CheckResult(f"source {name}" + f" shard {shard}" * (len(source.urls) > 1))
             for name, source in config.sources.items()

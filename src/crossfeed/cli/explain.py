@@ -44,8 +44,10 @@ def select_view_names(config: Config, view_name: str | None) -> list[str]:
     """Return the configured spelling of `view_name`, or all views if it is None."""
     if view_name is None:
         return list(config.served_views)
-    if (name := match_name(view_name, config.views)) is None:
-        raise ConfigError(f"there is no view named {view_name!r}", f"Use one of: {', '.join(config.views)}.")
+    if (name := match_name(view_name, config.served_views)) is None:
+        raise ConfigError(
+            f"there is no view named {view_name!r}", f"Use one of: {', '.join(config.served_views)}."
+        )
     return [name]
 
 

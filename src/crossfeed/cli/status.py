@@ -85,7 +85,7 @@ def _find_wait_cause(config: Config) -> str | None:
         status = fetch_status(storage)
     except TransientError as error:
         return error.message
-    missing_names = sorted(config.views.keys() - {view.name for view in status.views})
+    missing_names = sorted(config.served_views.keys() - {view.name for view in status.views})
     return next(
         iter([*status.list_problems(), *(f"view {name!r} is not applied" for name in missing_names)]), None
     )

@@ -16,13 +16,13 @@ from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.storage.encoding import Extent
+from crossfeed.storage.group_record import NO_STORED_VIEW
 from crossfeed.storage.layers import Piece, PieceKind
 from crossfeed.storage.manifest import read_added_layers, read_manifest
 from crossfeed.storage.metadata_store import ABSENT, SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
-    NO_STORED_VIEW,
     CaptureRecord,
     Cursor,
     ShardId,

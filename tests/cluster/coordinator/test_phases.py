@@ -11,8 +11,9 @@ from crossfeed.cluster.coordinator.builds.gaps import Gap
 from crossfeed.model.plan import Plan
 from crossfeed.model.positions import Position
 from crossfeed.model.row_errors import ErrorSample, RowError, ViewErrors
+from crossfeed.storage.group_record import Building, GroupRecord, Live
 from crossfeed.storage.manifest import ManifestRef
-from crossfeed.storage.records import Building, Cursor, GroupRecord, Live, ShardId, ViewDefinition
+from crossfeed.storage.records import Cursor, ShardId, ViewDefinition
 from tests.planner.catalog import plan_sql
 
 PLAN = plan_sql("SELECT order_id FROM erp.orders")

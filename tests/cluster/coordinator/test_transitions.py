@@ -13,7 +13,8 @@ from crossfeed.cluster.coordinator.builds.transitions import (
 )
 from crossfeed.engine.relations.layout import build_stored_view
 from crossfeed.model.positions import Position
-from crossfeed.storage.records import Cursor, GroupRecord, ShardId, ViewDefinition, ViewRecord
+from crossfeed.storage.group_record import GroupRecord
+from crossfeed.storage.records import Cursor, ShardId, ViewDefinition, ViewRecord
 from tests.planner.catalog import plan_sql
 
 PLAN = plan_sql("SELECT order_id FROM erp.orders")

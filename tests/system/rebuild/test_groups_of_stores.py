@@ -20,7 +20,7 @@ VIEWS = {
 
 
 def write_config(environment, view_settings=""):
-    export = f'[views.rate_list.export]\nurl = "{environment.config_path.parent}/export"\ninterval_seconds = 1\n'
+    export = '[views.rate_list.export]\nurl = "export"\ninterval_seconds = 1\n'
     environment.write_config(f"[cluster]\nhot_key_rows = 20\n{export}")
     text = environment.config_path.read_text()
     environment.config_path.write_text(text.replace('group = "all"\n', f'group = "all"\n{view_settings}\n'))
@@ -59,7 +59,8 @@ def test_views_join_a_group_that_has_hot_keys_and_a_lookup_mirror(environment, p
         environment.views |= {
             "large_orders": "SELECT * FROM customer_orders WHERE amount > 5000",
             "customer_shares": """SELECT c.order_id, c.amount, t.total FROM customer_orders c JOIN
-                (SELECT customer_id, sum(amount) AS total FROM customer_orders GROUP BY 1) t USING (customer_id)""",
+                (SELECT customer_id, sum(amount) AS total FROM customer_orders GROUP BY 1) t
+                USING (customer_id)""",
         }
         write_config(environment)
         assert pipeline.reload()
@@ -72,7 +73,10 @@ def test_views_join_a_group_that_has_hot_keys_and_a_lookup_mirror(environment, p
     expected = sorted(pipeline.query("SELECT carrier_id FROM rate_list"))
     table_path = environment.config_path.parent / "export"
     pipeline.wait_for(
-        lambda: sorted((item,) for item in DeltaTable(table_path).to_pyarrow_table()["carrier_id"].to_pylist()) == expected
+        lambda: (
+            sorted((item,) for item in DeltaTable(table_path).to_pyarrow_table()["carrier_id"].to_pylist())
+            == expected
+        )
     )
 
 

@@ -347,10 +347,10 @@ class Follower:
                 if group := follower.report.record.shared_group:
                     empty_group = GroupFollower(self._database, self._change_views)
                     await self._groups.setdefault(group, empty_group).follow_build(follower, tasks)
-                    continue
-                async with self._hold_barrier(name, build):
-                    if await call(follower.update_hidden_table):
-                        await change_view(follower.expose_hidden_table)
+                else:
+                    async with self._hold_barrier(name, build):
+                        if await call(follower.update_hidden_table):
+                            await change_view(follower.expose_hidden_table)
             await asyncio.sleep(_RETRY_DELAY if follower.errors.message else 0)
             interval = max(_STATUS_INTERVAL, _STATUS_INTERVAL_PER_BUILD * len(self._builds))
             await wait_for_event(self._record_events[build], 0 if follower.backlog else interval)

@@ -9,10 +9,11 @@ from collections.abc import Collection
 
 from crossfeed.model.errors import TransientError, UnreadableObjectError
 from crossfeed.storage.encoding import read_table
+from crossfeed.storage.group_record import GroupRecord
 from crossfeed.storage.manifest import read_manifest
 from crossfeed.storage.marker import check_marker
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import CAPTURE_RECORD_PREFIX, GroupRecord
+from crossfeed.storage.records import CAPTURE_RECORD_PREFIX
 from crossfeed.storage.segments import read_changes, read_segment
 
 _UNREADABLE_TIMEOUT = 15.0

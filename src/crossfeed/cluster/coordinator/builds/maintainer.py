@@ -45,16 +45,8 @@ from crossfeed.model.errors import (
 from crossfeed.model.hot_keys import cool_hot_keys
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import LogOffset
-from crossfeed.storage.records import (
-    Building,
-    Frozen,
-    GroupRecord,
-    ShardId,
-    ViewRecord,
-    get_view_key,
-    list_shards,
-    read_log_ends,
-)
+from crossfeed.storage.group_record import Building, Frozen, GroupRecord
+from crossfeed.storage.records import ShardId, ViewRecord, get_view_key, list_shards, read_log_ends
 
 _IDLE_CHECK_INTERVAL = 0.25
 _TRANSIENT_RETRY_DELAY = 0.1
@@ -284,6 +276,9 @@ class GroupMaintainer:
                 plans = [item.plan for item in definitions.values() if not item.is_shared_mirror]
                 if conflicts := HotKeyRules(plans).find_conflicts(record.hot_keys):
                     members = {build: item for build, item in definitions.items() if record.has_build(build)}
+                if conflicts and members.keys() != {*record.outputs, *record.mirror_sets}:
+                    # After `crossfeed drop`, no plan may have a relation that a waiting view shares.
+                    await asyncio.to_thread(report_damaged_build, self._builds.storage.metadata, *definitions)
             if members.keys() != {*record.outputs, *record.mirror_sets}:
                 await self._commit_record(phases.set_builds(record, members, self.store.relations or ()))
             self.planner.set_definitions(members)
@@ -461,7 +456,9 @@ class GroupMaintainer:
             phases.list_publishable_builds(record, definitions, planned.stop_causes) if can_publish else ()
         ):
             view = definitions[build]
-            if not transitions.has_reached(record.list_cursors(view), self._min_offsets[build]):
+            if view.is_removed or not transitions.has_reached(
+                record.list_cursors(view), self._min_offsets[build]
+            ):
                 continue
             if (old_view := self._builds.find_predecessor(view)) is None:
                 predecessors[build] = None

@@ -20,20 +20,10 @@ from crossfeed.cluster.coordinator.builds import transitions
 from crossfeed.cluster.coordinator.builds.gaps import Gap
 from crossfeed.engine.joins.fill import NO_ROWS
 from crossfeed.model.positions import LogOffset
+from crossfeed.storage.group_record import NO_STORED_VIEW, Building, Frozen, GroupRecord, Live, OutputPhase
 from crossfeed.storage.history import NUMBERS_PER_ERA, get_era
 from crossfeed.storage.manifest import ManifestRef
-from crossfeed.storage.records import (
-    NO_STORED_VIEW,
-    Building,
-    Frozen,
-    GroupRecord,
-    Live,
-    OutputPhase,
-    PartialMirror,
-    ShardId,
-    ViewDefinition,
-    ViewRecord,
-)
+from crossfeed.storage.records import PartialMirror, ShardId, ViewDefinition, ViewRecord
 
 Definitions = Mapping[int, ViewDefinition]
 """Those of a group's views and shared mirrors, by build."""

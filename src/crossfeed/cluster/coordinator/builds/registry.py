@@ -11,8 +11,9 @@ from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
 from crossfeed.cluster.coordinator.steps.pacing import VersionPacer, VersionQueue
 from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
 from crossfeed.config.pipeline import Config
+from crossfeed.storage.group_record import Frozen, Live
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import Frozen, Live, ViewDefinition, ViewRecord
+from crossfeed.storage.records import ViewDefinition, ViewRecord
 
 if TYPE_CHECKING:
     from crossfeed.cluster.coordinator.builds.maintainer import GroupMaintainer

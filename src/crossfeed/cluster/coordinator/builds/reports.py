@@ -8,7 +8,8 @@ from crossfeed.cluster.coordinator.builds.upgrades import describe_outdated_plan
 from crossfeed.cluster.coordinator.steps.version_planner import VersionPlanner
 from crossfeed.cluster.runtime.node import RepeatedErrorLog
 from crossfeed.cluster.transport.messages import ViewReport
-from crossfeed.storage.records import GroupRecord, ViewDefinition
+from crossfeed.storage.group_record import GroupRecord
+from crossfeed.storage.records import ViewDefinition
 
 
 class GroupReporter:

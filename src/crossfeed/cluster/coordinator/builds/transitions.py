@@ -16,7 +16,8 @@ from msgspec.structs import replace
 from crossfeed.cluster.coordinator.access_paths.controller import abandon_moves
 from crossfeed.cluster.coordinator.builds.gaps import Gap
 from crossfeed.model.positions import LogOffset
-from crossfeed.storage.records import Cursor, GroupRecord, ShardId, ViewDefinition, ViewRecord
+from crossfeed.storage.group_record import GroupRecord
+from crossfeed.storage.records import Cursor, ShardId, ViewDefinition, ViewRecord
 
 _DATA_ERROR_RETRY_DELAY = 3.0
 _MAX_HALVING_COUNT = 4

@@ -21,21 +21,19 @@ from crossfeed.model.errors import CrossfeedError, TransientError, UnreadableObj
 from crossfeed.model.partitions import ALL_PARTITIONS
 from crossfeed.storage.compaction import choose_layers_to_merge
 from crossfeed.storage.export_record import read_export_pins
+from crossfeed.storage.group_record import Frozen, GroupRecord
 from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import Manifest, ManifestRef, choose_part_count, read_manifest
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import (
-    GroupRecord,
-    ViewSnapshot,
-    get_view_key,
-)
+from crossfeed.storage.records import ViewSnapshot, get_view_key
 
 _GARBAGE_COLLECTION_INTERVAL = 3.0
 _LISTING_DELAYS = (2.0, 600.0)
 _MERGE_CHECK_INTERVAL = 0.5
 _MERGE_RETRY_DELAY = 2.0
 _MAX_MERGE_COUNT = 3
+_MAX_FROZEN_PIN_DISTANCE = 3000
 _MAX_BACKGROUND_SHARE = 0.02
 """The share of time that listings may take, and likewise the choice of merges."""
 _logger = logging.getLogger(__name__)
@@ -207,13 +205,21 @@ class GroupStore:
                 arguments = (self._metadata, get_config(), builds, time.time())
                 pins = await asyncio.to_thread(read_export_pins, *arguments)
                 pins += [*self._pins, *get_replica_pins()]
-                pins += [pin for build in builds for pin in self._membership.get_gateway_pins(build)]
+                pins += self._list_reader_pins()
                 kept_names = {n for item in self._kept_manifests.values() for n in item.get_object_names()}
                 if garbage := self._garbage.pop_garbage(pins, time.monotonic(), kept_names):
                     await asyncio.to_thread(self._objects.delete, garbage)
             except TransientError as error:
                 self._listing_backoff.reset()
                 _logger.warning("garbage collection of view %r failed: %s", self.name, error)
+
+    def _list_reader_pins(self) -> Iterator[int]:
+        """A view that stays frozen would keep the group's garbage. Its readers load it again instead."""
+        oldest_sequence = self.record.manifest.sequence - _MAX_FROZEN_PIN_DISTANCE
+        for build, phase in self.record.outputs.items():
+            for pin in self._membership.get_gateway_pins(build):
+                if not (isinstance(phase, Frozen) and pin == phase.manifest.sequence < oldest_sequence):
+                    yield pin
 
     async def _list_objects(self) -> None:
         started_at = time.monotonic()

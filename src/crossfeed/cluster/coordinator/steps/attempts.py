@@ -32,9 +32,9 @@ from crossfeed.engine.mirrors.partial_mirror import get_lookup_range
 from crossfeed.engine.step import Step
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.spans import record_span
+from crossfeed.storage.group_record import GroupRecord
 from crossfeed.storage.layers import Layer, bundle_layers
 from crossfeed.storage.manifest import ManifestRef
-from crossfeed.storage.records import GroupRecord
 
 _MAX_CHAIN_LENGTH = 4
 """Pipelined versions in a row. Merges are committed and standbys follow only between two chains."""

@@ -33,7 +33,8 @@ from crossfeed.model.hot_keys import advance_hot_keys
 from crossfeed.model.plan import Plan
 from crossfeed.model.row_errors import merge_errors
 from crossfeed.model.schema import TableSchema
-from crossfeed.storage.records import GroupRecord, ViewDefinition, ViewRecord
+from crossfeed.storage.group_record import GroupRecord
+from crossfeed.storage.records import ViewDefinition, ViewRecord
 
 
 @dataclass(frozen=True)
