@@ -23,6 +23,7 @@ from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange, find_over
 from crossfeed.storage.encoding import encode_header, read_header
 from crossfeed.storage.layers import RANGES_PER_OBJECT, Layer, Piece
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
+from crossfeed.storage.shared_reads import get_shared_results
 
 ValueT = TypeVar("ValueT")
 
@@ -173,11 +174,14 @@ def read_added_layers(
     """
     if head in known:
         return head, ()
+    results, key = get_shared_results(), (head, *known, partitions)
+    if key in results:
+        return results[key]
     layers: tuple[Layer, ...] = ()
     for _, node in _walk_nodes(store, head, known, partitions, stops_at_snapshot=False):
         layers = node.added_layers + layers
         if node.parent in known:
-            return node.parent, layers
+            return results.setdefault(key, (node.parent, layers))
     raise ObjectNotFoundError(f"the manifest {head.name} does not descend from a known one")
 
 

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.storage.encoding import Extent
 from crossfeed.storage.object_store import ObjectStore
+from crossfeed.storage.shared_reads import get_shared_results
 
 _MAX_EXTENT_SIZE = 1 << 20
 _MAX_GAP_SIZE = 256 << 10
@@ -24,8 +25,11 @@ def prefetch_extents(store: ObjectStore, extents: Iterable[Extent]) -> dict[Exte
         data = store.get(group[0].object_name, start, group[-1].offset + group[-1].size - start)
         return {item: data[item.offset - start : item.offset - start + item.size] for item in group}
 
-    parts = map_in_threads(read_group, _group_neighbors(_select_smallest(extents)), _THREAD_COUNT, 64)
-    return {extent: data for part in parts for extent, data in part.items()}
+    results, selected = get_shared_results(), list(_select_smallest(extents))
+    groups = _group_neighbors(extent for extent in selected if extent not in results)
+    for part in map_in_threads(read_group, groups, _THREAD_COUNT, 64):
+        results.update(part.items())
+    return {extent: results[extent] for extent in selected}
 
 
 def _select_smallest(extents: Iterable[Extent]) -> Iterator[Extent]:

@@ -345,7 +345,7 @@ class Follower:
                 await change_view(lambda: self._declare_pending_view(follower))
             if not is_current and await call(follower.update_hidden_table):
                 if group := follower.report.record.shared_group:
-                    empty_group = GroupFollower(self._database, self._change_views)
+                    empty_group = GroupFollower(self._database, self._objects, self._change_views)
                     await self._groups.setdefault(group, empty_group).follow_build(follower, tasks)
                 else:
                     async with self._hold_barrier(name, build):
