@@ -46,6 +46,19 @@ A record has one integer for each live view. Its expressions are in the catalog,
 A read ends at the first segment whose `complete_at` has reached that of the slowest shard. Those times come from probes every 0.5 s, so the slowest source is itself held to its last probe. Letting it run to its end would save that half second, but its
 cursor would then be ahead of the time at which the others are cut. It is off by default, because a late source then delays all.
 
+## Figures
+
+Other work kept the machine's load average between 80 and 200 on 32 cores, so no lag was measurable.
+
+| Check | Result |
+|---|---|
+| `benchmarks/group_pipeline.py`: 20 different views of 1M orders in one group, 300,000 changes | All equal the oracle. The four pinned cores gave the pipeline 0.8 of one, so its lag of 12 s at the median says nothing |
+| Objects that a gateway reads for one commit of 8 views | 2, where each view made its own 2 requests in turn before `storage/shared_reads.py` |
+
+**Groups are not the default.** That waits for three measurements on an idle machine: the others' lag while a view is added, the one-view benchmark against the last release, and the fault matrix with `--group`.
+
 ## Wrong guesses
 
 - That a build has a record as soon as it is in the catalog. It now joins its group in a later commit, and a rebuild that had copied a damaged mirror was not restarted in that interval. An existing test found it.
+- That the builds which leave and those which join can be committed apart. A new view waits while conflicting hot keys cool, and may share a stage with a view that the same change removes. The stage would have left the dataflow, and returned empty.
+  Found by reading. The catalog now keeps a removed view until the new ones have joined.

@@ -1,11 +1,12 @@
 """One group over the four stores, with hot keys, a lookup mirror and an export. The tests run in order."""
 
 import pytest
-from deltalake import DeltaTable
 
+from crossfeed.config.loader import load_config
 from crossfeed.testbed.freight.environment import LOOKUP_VIEWS, FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
+from tests.export.readers import read_with_deltalake
 from tests.system.pipeline.checks import SampleLog
 
 RATES = LoadRates(100, 30, fanout_interval_seconds=2, rate_card_interval_seconds=5)
@@ -69,14 +70,11 @@ def test_views_join_a_group_that_has_hot_keys_and_a_lookup_mirror(environment, p
         read_new_versions(environment, log)
     log.check_all()
     assert len(pipeline.read_views().catalog.shared_mirrors) == 3
-    pipeline.run_command("verify")
-    expected = sorted(pipeline.query("SELECT carrier_id FROM rate_list"))
-    table_path = environment.config_path.parent / "export"
+    pipeline.run_command("verify", "--view", "costs")
+    expected = sorted(pipeline.query("SELECT carrier_id, rate FROM rate_list"))
+    export = load_config(environment.config_path).exports["rate_list"]
     pipeline.wait_for(
-        lambda: (
-            sorted((item,) for item in DeltaTable(table_path).to_pyarrow_table()["carrier_id"].to_pylist())
-            == expected
-        )
+        lambda: sorted(tuple(row.values()) for row in read_with_deltalake(export).to_pylist()) == expected
     )
 
 
