@@ -14,14 +14,13 @@ from crossfeed.model.plan import Output, Plan, Stage
 
 
 def list_widenable_stages(plan: Plan) -> list[Stage]:
-    """Readers store a late-bound dimension, and the export rewrites the rows that join any change to it."""
+    """A replicated stage stays narrow: a change to a further column would visit all rows that join it."""
     exact_names = {name for stage in plan.stages if not isinstance(stage, Stage) for name in stage.inputs}
-    exact_names.update(plan.view.inputs[plan.binding.fact_input_count :] if plan.binding else ())
     return [
         stage
         for stage in plan.join_stages[:-1]
-        if stage.placement == "join" and not stage.cancels_updates and stage.name not in exact_names
-        if all(output.expression.is_column for output in stage.outputs)
+        if stage.placement == "join" and stage.partition_by and not stage.cancels_updates
+        if stage.name not in exact_names and _copies_columns(stage)
     ]
 
 

@@ -19,14 +19,14 @@ from tests.engine.restartable_cluster import RestartableCluster
 from tests.engine.test_error_cells import set_errors
 from tests.planner.catalog import build_table, plan_sql
 
-KEYS = ["a.n", "b.name", "a.name", "a.n + 1", "a.d < b.d", "c.n", "c.d"]
+KEYS = ["a.n", "b.name", "a.name", "a.n + 1", "a.n * 2 < b.d", "c.n", "c.d"]
 CALLS = [
     *("count(*)", "count(b.n)", "count(a.d)", "sum(a.d)", "sum(b.d)", "avg(b.n)", "sum(a.f)"),
     *("sum(a.d * b.d)", "avg(a.n * b.d)", "sum(a.d * (1 + b.d) * a.n)", "sum(c.d * a.d * b.n * 1.5)"),
     "sum(coalesce(b.d, 1) * (a.d - a.n))",
 ]
-CONDITIONS = ["", "", "", "AND a.d <= b.d", "AND a.n > 0"]
-FILTERS = ["true", "true", "a.n < 2", "a.d IS DISTINCT FROM b.d", "a.n > 0 AND b.n <= a.n"]
+CONDITIONS = ["", "", "", "AND a.n + a.k BETWEEN b.d AND 3", "AND a.n > 0"]
+FILTERS = ["true", "true", "a.n < 2", "a.name IS DISTINCT FROM b.name", "a.n > 0 AND b.n <= a.n"]
 
 
 class SizedTable(RandomTable):
@@ -139,6 +139,27 @@ def test_new_rates_read_no_fact_and_no_joined_row_is_stored(monkeypatch):
     assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
 
 
+@pytest.mark.parametrize("join", ["JOIN", "LEFT JOIN"])
+def test_facts_are_grouped_by_the_day_that_a_validity_period_tests(join):
+    orders = "SELECT range, 1, TIMESTAMP '2026-01-01' + INTERVAL (range) HOUR, range FROM range(240)"
+    tables = LiteralTables(
+        orders=("id BIGINT; code BIGINT; time TIMESTAMP; amount INTEGER", 10**8, orders),
+        rates=(
+            "id BIGINT; code BIGINT; first_day DATE; last_day DATE; rate INTEGER",
+            2,
+            "VALUES (1, 1, '2026-01-02', '2026-01-04', 2), (2, 1, '2026-01-04', '2026-01-08', 3)",
+        ),
+    )
+    sql = f"""SELECT sum(amount * rate) AS total FROM db.orders o {join} db.rates r
+        ON r.code = o.code AND time::DATE BETWEEN first_day AND last_day"""
+    cluster = tables.load_view(sql)
+    [groups] = (item for item in cluster.plan.stages if isinstance(item, Aggregate) and item.keeps_errors)
+    assert sum(map(len, cluster.read_relation_rows(groups.name))) == 10
+    tables.database.execute("UPDATE db.rates SET last_day = last_day + 1")
+    tables.upsert_tables(cluster, "rates")
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
+
+
 @pytest.mark.parametrize(
     ("items", "clauses"),
     [
@@ -147,8 +168,16 @@ def test_new_rates_read_no_fact_and_no_joined_row_is_stored(monkeypatch):
         ("sum(DISTINCT amount * rate)", ""),
         ("sum(amount * rate)", "WHERE rate > 1"),
         ("sum(amount * rate)", "GROUP BY o.id"),
+        ("sum(amount * rate)", "WHERE amount > rate"),
     ],
-    ids=["rounded product", "no product", "distinct", "selective join", "one fact in each group"],
+    ids=[
+        "rounded product",
+        "no product",
+        "distinct",
+        "selective join",
+        "one fact in each group",
+        "measure as a key",
+    ],
 )
 def test_rule_does_not_apply(items, clauses):
     tables = [

@@ -8,6 +8,7 @@ deleted tuples. Any other records its output rows in a lineage, and takes the de
 """
 
 import itertools
+import math
 from abc import abstractmethod
 from collections.abc import Generator, Iterator, Sequence
 from typing import NamedTuple
@@ -23,7 +24,7 @@ from crossfeed.engine.joins.fill import Driver, DriverDelta
 from crossfeed.engine.joins.limited_join import LimitedJoin
 from crossfeed.engine.joins.lineage import Lineage
 from crossfeed.engine.joins.tuple_evaluator import EvaluatedTuples, TupleEvaluator
-from crossfeed.engine.joins.tuples import TupleReader, Tuples, peek_single
+from crossfeed.engine.joins.tuples import TupleReader, Tuples, peek_single, split_tuples
 from crossfeed.engine.joins.unchanged_tuples import UpdateFilter
 from crossfeed.engine.operators.base import Operator, RangeState
 from crossfeed.engine.relations.layout import get_lineage_name
@@ -34,6 +35,8 @@ from crossfeed.model.hot_keys import NO_HOT_KEYS, KeyDigests
 from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import Stage
 from crossfeed.model.row_errors import ErrorSample
+
+_PARTS_PER_BATCH = 4
 
 Rounds = Generator[list[Delivery], Received, None]
 
@@ -73,7 +76,10 @@ class JoinOperator(Operator):
             not self._lineage and (stage.has_conditions or has_computed_key)
         )
         # Without unread columns, nearly every update changes the output, so comparing gains nothing.
-        self._drops_unchanged = not self._finds_candidates and self._update_filter.has_unread_columns
+        # An aggregate adds a pair up as fast as it is compared, and writes no group that stays equal.
+        self._drops_unchanged = self._update_filter.has_unread_columns and not (
+            self._finds_candidates or stage.is_streamed
+        )
         for relation, names in zip(reader.relations, self._update_filter.stored_names, strict=True):
             if self._drops_unchanged or self._evaluates_deletes:
                 relation.column_cache.shared_names.update(names)
@@ -124,6 +130,12 @@ class JoinOperator(Operator):
         )
         only_added, added = peek_single(join.iterate_added(), no_tuples)
         is_single_batch = only_deleted is not None and only_added is not None
+        if not is_single_batch:  # The search holds several batches, and smaller ones stay in the CPU's cache.
+            part_size = math.ceil(batch_row_count / _PARTS_PER_BATCH)
+            deleted, added = (
+                itertools.chain.from_iterable(split_tuples(item, part_size) for item in batches)
+                for batches in (deleted, added)
+            )
         pairs: Iterator[tuple[Tuples, Tuples]] = itertools.zip_longest(deleted, added, fillvalue=no_tuples)
         if self._finds_candidates and not is_single_batch:  # The lineage must first lose all deleted tuples.
             pairs = itertools.chain(

@@ -17,19 +17,23 @@ from contextlib import closing, suppress
 from msgspec.structs import replace
 
 from crossfeed.model.operations import Accumulator, Aggregate, Operation
-from crossfeed.model.plan import Expression, InputColumn, Output, Plan, Stage, conjoin_expressions
+from crossfeed.model.plan import Expression, InputColumn, Join, Output, Plan, Stage, conjoin_expressions
 from crossfeed.model.row_errors import OWN_ERROR_BIT_COUNT
 from crossfeed.model.schema import Column
+from crossfeed.model.types import get_carried_type
+from crossfeed.planner.clauses.state import transform_expression
 from crossfeed.planner.dimensions import estimate_row_count, is_key, rearrange_inputs
 from crossfeed.planner.emit import make_unique_name
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.stability import ExpressionAnalyzer, list_operands
-from crossfeed.planner.syntax import Node
+from crossfeed.planner.syntax import Node, build_column_reference
 
 # Fewer facts are joined again within about 0.1 s.
 MIN_FACT_ROW_COUNT = 1_000_000
 # The lower groups are up to this many times the upper ones, and each that a step changes is written.
 MAX_COMBINATION_COUNT = 10_000
+# Nearly every fact has its own value of such a type, and would have its own lower group.
+_MEASURE_TYPES = ("TIMESTAMP", "DECIMAL")
 _EXACT_TYPE_PATTERN = re.compile(r"U?(?:TINYINT|SMALLINT|INTEGER|BIGINT)|DECIMAL\(\d+,(\d+)\)")
 
 
@@ -106,6 +110,7 @@ class _AggregateSplitter:
         self, plan: Plan, stage: Stage, aggregate: Aggregate, dimensions: set[int], sandbox: Sandbox
     ) -> None:
         self._plan, self._stage, self._aggregate = plan, stage, aggregate
+        self._sandbox = sandbox
         self._dimensions = sorted(dimensions)
         self._analyzer = ExpressionAnalyzer(plan, stage, sandbox)
         self._lower_outputs: dict[Expression, Column] = {}
@@ -130,12 +135,8 @@ class _AggregateSplitter:
         upper = replace(
             stage,
             inputs=(groups_name, *(stage.inputs[index] for index in self._dimensions)),
-            joins=tuple(
-                stage.joins[index - 1].map_columns(self._convert_column) for index in self._dimensions
-            ),
-            filter=conjoin_expressions(
-                [c.map_arguments(self._convert_column) for c in conjuncts if self._is_upper(c)]
-            ),
+            joins=tuple(self._convert_join(stage.joins[index - 1]) for index in self._dimensions),
+            filter=conjoin_expressions([self._convert_expression(c) for c in conjuncts if self._is_upper(c)]),
             outputs=tuple(upper_outputs),
             key_inputs=(0, *(i for i, index in enumerate(self._dimensions, 1) if index in stage.key_inputs)),
         )
@@ -195,9 +196,43 @@ class _AggregateSplitter:
             raise _NotDistributiveError
         return self._add_key(Expression("a0", (column,)), self._analyzer.columns[column])
 
+    def _convert_join(self, join: Join) -> Join:
+        conjuncts = join.condition.list_conjuncts() if join.condition else ()
+        converted = replace(join, condition=None).map_columns(self._convert_column)
+        return replace(
+            converted, condition=conjoin_expressions(list(map(self._convert_expression, conjuncts)))
+        )
+
+    def _convert_expression(self, expression: Expression) -> Expression:
+        """Its largest parts that read only facts become keys: a day, and not its timestamp."""
+        arguments: dict[InputColumn, int] = {}
+
+        def replace_part(node: Node) -> Node | None:
+            if node.get("class", "TYPE") == "TYPE":
+                return node
+            part = self._analyzer.extract_expression(node, expression)
+            if not part.arguments:
+                return node
+            if self._is_upper(part):
+                if not part.is_column:
+                    return None
+                column = self._convert_column(part.arguments[0])
+            elif get_carried_type(sql_type := self._analyzer.find_type(node, expression)) != sql_type:
+                return None
+            elif (
+                sql_type.startswith(_MEASURE_TYPES) and self._lower_outputs.get(part) not in self._lower_keys
+            ):
+                raise _NotDistributiveError
+            else:
+                column = self._add_key(part, Column("key", sql_type))
+            return build_column_reference(f"a{arguments.setdefault(column, len(arguments))}")
+
+        node = transform_expression(self._analyzer.parse_expression(expression), replace_part)
+        return Expression(self._sandbox.format_expression(node), tuple(arguments))
+
     def _convert_key(self, key: Output) -> Output:
         if self._is_upper(key.expression):
-            return Output(key.column, key.expression.map_arguments(self._convert_column))
+            return Output(key.column, self._convert_expression(key.expression))
         return Output(key.column, Expression("a0", (self._add_key(key.expression, key.column),)))
 
     def _convert_argument(
