@@ -171,6 +171,8 @@ class _Emitter:
             return self._derived_names[relation, unused]
         stage: Stage | Operation
         if isinstance(relation, Applied):
+            if isinstance(relation.operation, AsOfMatch):  # Its left rows must be last in backfill order.
+                self._emit_derived(relation.inputs[1], unused)
             inputs = tuple(self._emit_derived(item, unused) for item in relation.inputs)
             columns = (
                 Column(name, item.type) for name, item in relation.variables.items() if item not in unused

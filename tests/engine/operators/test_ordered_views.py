@@ -194,6 +194,11 @@ def test_views_share_a_group(seed, monkeypatch):
     )
 
 
+def test_left_side_of_an_as_of_join_is_loaded_last():
+    plan = plan_sql("SELECT city FROM erp.orders o ASOF JOIN tms.shipments s ON s.order_id <= o.order_id")
+    assert [mirror.name for mirror in plan.mirrors] == ["tms_shipments", "erp_orders"]
+
+
 def test_running_sum_of_doubles_is_rounded_once():
     values = [0.1, 0.2, 0.3, 1e17, -1e17, -0.6, 1e-30, 1e300, -1e300, math.inf, -math.inf]
     rows = ", ".join(f"({index}, '{value}'::DOUBLE)" for index, value in enumerate(values))
