@@ -1,26 +1,34 @@
 """Commits of the records that readers see, through crashes, restores and outages of the object store."""
 
 import itertools
+import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from unittest.mock import Mock
 
 import pytest
 
 from crossfeed.cluster.runtime.recovery import recover_if_outdated
 from crossfeed.model.errors import FencedError, TransientError
-from crossfeed.storage.history import PREPARED_KEY, OutdatedMetadataError, list_history_copies
+from crossfeed.storage.history import (
+    PREPARED_KEY,
+    OutdatedMetadataError,
+    list_history_copies,
+    read_copied_values,
+)
 from crossfeed.storage.marker import check_marker
 from crossfeed.storage.metadata_store import ABSENT, SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore, ObjectStoreError
 from crossfeed.storage.owned_record import OwnedRecord, read_record
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_storage import open_storage
+from crossfeed.storage.records import CATALOG_KEY, PIPELINE_KEY
 from crossfeed.storage.two_phase_store import TwoPhaseMetadataStore
 from tests.storage.test_marker import load_storage_config
 from tests.waiting import wait_until
 
-KEY = "views/version"
+KEY = "views/builds/1"
 
 
 @pytest.fixture
@@ -108,13 +116,13 @@ def test_concurrent_commits_share_a_copy_and_conflict_alone(storage, monkeypatch
     with ThreadPoolExecutor(101) as executor:
         first = executor.submit(metadata.compare_and_swap, KEY, ABSENT, b"first")
         wait_until(lambda: list_history_copies(storage.objects))
-        results = [executor.submit(metadata.compare_and_swap, f"views/{n}", ABSENT, b"") for n in range(75)]
+        results = [executor.submit(metadata.compare_and_swap, f"{KEY}-{n}", ABSENT, b"") for n in range(75)]
         wait_until(lambda: len(metadata._queue) == 75)
         conflict = executor.submit(metadata.compare_and_swap, KEY, ABSENT, b"second")
         wait_until(lambda: len(metadata._queue) == 76)
         is_released.set()
     assert conflict.result() is None and storage.metadata.get(KEY) == (b"first", first.result())
-    assert [item.result() for item in results] == [storage.metadata.get(f"views/{n}")[1] for n in range(75)]
+    assert [item.result() for item in results] == [storage.metadata.get(f"{KEY}-{n}")[1] for n in range(75)]
     assert len(list_history_copies(storage.objects)) == 4
 
 
@@ -147,3 +155,33 @@ def test_write_is_repeated_after_its_copy_has_failed(storage, monkeypatch):
     call_after(monkeypatch, storage.objects, "put", fail_twice)
     record.write(2)
     assert read_record(recover_if_outdated(storage).metadata, KEY, int) == 2
+
+
+def test_copies_have_the_last_value_of_every_key(storage):
+    def write_randomly(metadata):
+        key = f"views/builds/{int(generator.expovariate(0.5))}"
+        metadata.commit_transaction({}, {key: generator.choice([None, generator.randbytes(4), b""])})
+
+    generator = random.Random(1)
+    for epoch in (1, 2, 3):
+        metadata = open_coordinator_store(storage, epoch)
+        for index in range(60):
+            write_randomly(metadata)
+            if index % 7 == 0:
+                metadata.delete_old_copies()
+            entries = metadata.get_prefix("views/") | {PIPELINE_KEY: metadata.get(PIPELINE_KEY)}
+            assert read_copied_values(storage.objects) == {key: item.value for key, item in entries.items()}
+    assert len(list_history_copies(storage.objects)) < 30
+
+
+def test_catalog_changes_while_the_object_store_is_full_and_is_copied_later(storage, monkeypatch):
+    metadata = open_coordinator_store(storage, 1)
+    metadata.commit_transaction({}, {CATALOG_KEY: b"earlier", KEY: b"1"})
+    with monkeypatch.context() as patch:
+        patch.setattr(storage.objects, "put", Mock(side_effect=TransientError("no space left on device")))
+        metadata.commit_transaction({}, {CATALOG_KEY: b"later"})
+        metadata.delete(KEY)
+        assert metadata.get(CATALOG_KEY).value == b"later" and metadata.get(KEY) is None
+    wait_until(lambda: metadata.object_store_error is None and not metadata._is_copy_pending)
+    values = read_copied_values(storage.objects)
+    assert values[CATALOG_KEY] == b"later" and KEY not in values

@@ -8,7 +8,6 @@ record goes last, because it holds the id that is in the names of all slots, pub
 
 import re
 import shutil
-import time
 from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -25,7 +24,7 @@ from crossfeed.cluster.capture.url_files import UrlFiles
 from crossfeed.cluster.configuration.settings_check import SETTINGS_CHECK_KEY
 from crossfeed.cluster.coordinator.builds.upgrades import UPGRADE_REPAIRS_KEY
 from crossfeed.cluster.runtime.clock import CLOCK_KEY
-from crossfeed.cluster.runtime.lease import LEASE_DURATION
+from crossfeed.cluster.runtime.lease import LEASE_PREFIX, check_leases_are_idle
 from crossfeed.cluster.runtime.recovery import recover_if_outdated
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
@@ -63,7 +62,6 @@ from crossfeed.storage.records import (
 )
 from crossfeed.storage.serving_records import SERVING_PREFIX
 
-_LEASE_PREFIX = "leases/"
 _STARTED_DROP_NAME = "drop-started"  # Identifies a lost pipeline once its reachable slots are gone.
 # Another pipeline's metadata.prefix may be below this one's, so only these keys are deleted.
 _KEY_PREFIXES = (
@@ -73,7 +71,7 @@ _KEY_PREFIXES = (
     CAPTURE_RECORD_PREFIX,
     EXPORT_RECORD_PREFIX,
     QUERY_BUDGET_PREFIX,
-    _LEASE_PREFIX,
+    LEASE_PREFIX,
 )
 _SINGLE_KEYS = (
     CLOCK_KEY,
@@ -200,14 +198,7 @@ def _resolve_view_name(config: Config, storage: PipelineStorage, name: str, stor
 
 def _check_stopped(config: Config, storage: PipelineStorage) -> None:
     acquire_file_lock(config.local_directory / "run.lock", "`crossfeed run`")
-    if leases := storage.metadata.get_prefix(_LEASE_PREFIX):
-        time.sleep(LEASE_DURATION)
-        current = storage.metadata.get_prefix(_LEASE_PREFIX)
-        if renewed := [key.removeprefix(_LEASE_PREFIX) for key in current if current[key] != leases.get(key)]:
-            raise ConfigError(
-                f"the pipeline is running: these roles renew their leases: {', '.join(renewed)}",
-                "Stop every node, and run the command again.",
-            )
+    check_leases_are_idle(storage.metadata)
 
 
 def _drop_views(config: Config, storage: PipelineStorage, view_name: str | None) -> None:

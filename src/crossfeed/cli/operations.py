@@ -1,5 +1,6 @@
 """The commands that prepare, inspect and remove a pipeline."""
 
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -96,6 +97,26 @@ def show_status(
     raise typer.Exit(print_status(config, is_json, is_watching, shows_all))
 
 
+def restore_pipeline(
+    config_path: ConfigPath,
+    pipeline_id: Annotated[
+        str | None, typer.Option("--pipeline", metavar="ID", help="Needed if storage.url has several.")
+    ] = None,
+    is_confirmed: Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")] = False,
+) -> None:
+    """Rebuild a stopped pipeline's lost or outdated metadata from its objects."""
+    config = _load_config(config_path)
+    from crossfeed.cli.restore import restore_metadata
+
+    restore_metadata(config, pipeline_id, partial(_confirm_action, is_confirmed))
+
+
+def _confirm_action(is_confirmed: bool, description: str) -> None:
+    print(description)
+    if not is_confirmed:
+        typer.confirm("Continue? (--yes skips this question)", abort=True)
+
+
 def drop_pipeline(
     config_path: ConfigPath,
     view_name: Annotated[
@@ -115,9 +136,4 @@ def drop_pipeline(
     config = _load_config(config_path)
     from crossfeed.cli.drop import drop_stored_state
 
-    def confirm_removal(description: str) -> None:
-        print(description)
-        if not is_confirmed:
-            typer.confirm("Continue? (--yes skips this question)", abort=True)
-
-    drop_stored_state(config, view_name, abandoned_sources or [], confirm_removal)
+    drop_stored_state(config, view_name, abandoned_sources or [], partial(_confirm_action, is_confirmed))

@@ -18,10 +18,11 @@ from crossfeed.export.row_index import RowIndex
 from crossfeed.export.schema import ExportSchema
 from crossfeed.export.table_log import TableLog
 from crossfeed.model.errors import CacheCorruptionError, FencedError, TransientError, UnreadableObjectError
-from crossfeed.storage.export_record import ExportRecord, get_export_key
+from crossfeed.storage.export_record import ExportedVersion, ExportRecord, get_export_key
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.record_copies import RecordCopier
 from crossfeed.storage.records import ViewRecord, read_view_snapshot
 
 # Each commit may compact this many files, plus this multiple of what it deleted. Keeping up takes 1.5.
@@ -53,6 +54,8 @@ class TableExporter:
         self._limits = limits or FileLimits()
         self._clock = clock
         self._record = OwnedRecord.acquire(storage.metadata, get_export_key(config.url), ExportRecord, claim)
+        self._copier = RecordCopier(storage.objects, get_export_key(config.url))
+        self._copied_head: tuple[str, ExportedVersion | None] | None = None
         self._monotonic_clock = monotonic_clock
         retention_time = self._record.value.retention_time or self._record.value.pinned_at or time.time()
         self._retention_offset = retention_time - monotonic_clock()
@@ -71,7 +74,7 @@ class TableExporter:
         old_dead_fill = _sum_dead_fill(log)
         if not self._export_changes(log, writer, view):
             self._export_all_rows(log, writer, view)
-        log.publish_head()
+        self._publish_head(log)
         self._record_success(view, started_at)
 
         assert log.head is not None
@@ -112,6 +115,14 @@ class TableExporter:
             )
         )
 
+    def _publish_head(self, log: TableLog) -> None:
+        """A restore must find every published version in the record's copy."""
+        record = self._record.value
+        if (record.table_id, record.head) != self._copied_head:
+            self._copier.write_copy(record.epoch, record)
+            self._copied_head = (record.table_id, record.head)
+        log.publish_head()
+
     def _get_retention_time(self) -> float:
         return self._retention_offset + self._monotonic_clock()
 
@@ -128,7 +139,7 @@ class TableExporter:
         if self._record.value.error:  # The location may be full.
             with suppress(TransientError):
                 self._log.reclaim_space()
-        self._log.publish_head()
+        self._publish_head(self._log)
         return self._log
 
     def _read_view(self) -> ViewRecord | None:
@@ -192,7 +203,7 @@ class TableExporter:
         log.commit(view, writer.schema.schema_string, files, is_data_change)
         # After a failure from here on, the index would not match the head, and is loaded again.
         index, self._index = self._index, None
-        log.publish_head()
+        self._publish_head(log)
         if index:
             for keys in deleted_keys:
                 index.remove_rows(keys)

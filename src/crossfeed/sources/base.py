@@ -145,6 +145,10 @@ class Source(ABC, Generic[ConfigT]):
         With `keeps_other_databases`, what has a server-wide name stays unless it is in the URL's database.
         """
 
+    def is_log_in_use(self) -> bool:
+        """Return whether a process reads a log of this pipeline that only one can read at a time."""
+        return False
+
     def drop_inactive_log(self, max_offset: int | None) -> None:
         """Like `drop` for the URL's database, but raise `TransientError` while a process reads the log.
 

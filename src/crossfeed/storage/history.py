@@ -13,33 +13,37 @@ would make every crash look like a restore. The store's revisions play no part, 
 writes also raise them.
 
 Whoever finds the metadata outdated stores `OUTDATED_KEY`, after which no node confirms a version or takes a
-lease. Recovery then starts the next *era*, whose epochs, writer numbers, versions and generations exceed all
-that the lost commits can have had. A process belongs to one era.
+lease. A copy also holds the committed values, so recovery usually restores those. If it cannot, it starts the
+next *era*, whose epochs, writer numbers, versions and generations exceed all that the lost commits can have
+had. A process ends at either recovery.
 """
 
 import re
 import secrets
+import zlib
 from collections.abc import Mapping
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import astuple, replace
 
+from crossfeed.model.concurrency import map_concurrently
 from crossfeed.model.errors import TransientError
+from crossfeed.storage.encoding import encode_header, read_header
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 from crossfeed.storage.object_store import ObjectStore
-from crossfeed.storage.owned_record import read_record
-from crossfeed.storage.records import PIPELINE_KEY, PipelineRecord
+from crossfeed.storage.records import FORMAT_VERSION, PIPELINE_KEY, PipelineRecord
 
 HISTORY_KEY = f"{PIPELINE_KEY}-history"
 OUTDATED_KEY = f"{PIPELINE_KEY}-outdated"
-"""Its value is the highest era that is known to have existed, in decimal digits."""
+"""Its value is the highest `HistoryRecord` that is known to have existed."""
 PREPARED_KEY = "prepared-commit"
 HISTORY_KEYS = (HISTORY_KEY, OUTDATED_KEY, PREPARED_KEY)
 NUMBERS_PER_ERA = 10**12
 """Of epochs, writers and versions."""
 GENERATIONS_PER_ERA = 10**6
 _COPY_DIRECTORY = "history"
-_COPY_PATTERN = re.compile(rf"{_COPY_DIRECTORY}/(\d+)-(\d+)-(\d+)-\w+")
+_COPY_PATTERN = re.compile(rf"{_COPY_DIRECTORY}/(\d+)-(\d+)-(\d+)-(\d+)-\w+")
 
 
 class OutdatedMetadataError(TransientError):
@@ -48,23 +52,41 @@ class OutdatedMetadataError(TransientError):
     def __init__(self) -> None:
         super().__init__(
             "the metadata store has lost commits, as after the restore of a backup",
-            "The next node that starts recovers the pipeline, and the views are loaded again.",
+            "The next node that starts recovers the pipeline from its objects.",
         )
 
 
 class HistoryRecord(msgspec.Struct, frozen=True, order=True):
-    """`epoch` is that of the coordinator. `sequence` is 0 in an era whose recovery has not finished."""
+    """Counts the commits.
+
+    Attributes:
+        first_epoch: The one at which the records were last restored from the objects, or 0.
+        epoch: That of the coordinator.
+        sequence: 0 until a recovery has finished.
+    """
 
     era: int = 0
+    first_epoch: int = 0
     epoch: int = 0
     sequence: int = 0
 
     @property
     def is_recovering(self) -> bool:
-        return self.era > 0 and self.sequence == 0
+        return (self.era > 0 or self.first_epoch > 0) and self.sequence == 0
 
     def increment_sequence(self) -> "HistoryRecord":
-        return HistoryRecord(self.era, self.epoch, self.sequence + 1)
+        return replace(self, sequence=self.sequence + 1)
+
+
+class CopyContents(msgspec.Struct, frozen=True):
+    """The pipeline's record and those of the catalog and the views, after a commit.
+
+    Attributes:
+        locations: By key, the earlier copy that has each value which the commit has not changed.
+    """
+
+    values: Mapping[str, bytes]
+    locations: Mapping[str, str] = {}
 
 
 class PreparedCommit(msgspec.Struct, frozen=True):
@@ -76,16 +98,16 @@ class PreparedCommit(msgspec.Struct, frozen=True):
 
 
 class HistoryState(NamedTuple):
-    """`revision` is that of `record`, and `outdated_era` is the value of `OUTDATED_KEY`."""
+    """`revision` is that of `record`, and `lost_record` is the value of `OUTDATED_KEY`."""
 
     pipeline_id: str | None
     record: HistoryRecord
     revision: int
-    outdated_era: int | None
+    lost_record: HistoryRecord | None
 
     @property
     def needs_recovery(self) -> bool:
-        return self.outdated_era is not None or self.record.is_recovering
+        return self.lost_record is not None or self.record.is_recovering
 
 
 def get_era(number: int) -> int:
@@ -98,30 +120,30 @@ def read_history(metadata: MetadataStore, known: HistoryRecord = HistoryRecord()
     entries = metadata.get_prefix(PIPELINE_KEY)
     pipeline, history, outdated = map(entries.get, (PIPELINE_KEY, HISTORY_KEY, OUTDATED_KEY))
     record = msgspec.msgpack.decode(history.value, type=HistoryRecord) if history else HistoryRecord()
-    outdated_era = int(outdated.value) if outdated else None
+    lost_record = msgspec.msgpack.decode(outdated.value, type=HistoryRecord) if outdated else None
     return HistoryState(
         msgspec.msgpack.decode(pipeline.value, type=PipelineRecord).pipeline_id if pipeline else None,
         record,
         history.revision if history else ABSENT,
-        max(known.era, outdated_era or 0) if record < known else outdated_era,
+        max(known, lost_record or known) if record < known else lost_record,
     )
 
 
 def apply_commit(metadata: MetadataStore, commit: PreparedCommit, revision: int) -> dict[str, int] | None:
-    """Apply `commit` if the history record still has `revision`. The result is `commit_transaction`'s."""
+    """Apply `commit` if `PREPARED_KEY` still has `revision`. The result is `commit_transaction`'s."""
     record = msgspec.msgpack.encode(commit.record.increment_sequence())
     return metadata.commit_transaction(
-        {**commit.expected_revisions, HISTORY_KEY: revision},
+        {**commit.expected_revisions, PREPARED_KEY: revision},
         {**commit.writes, HISTORY_KEY: record, PREPARED_KEY: None},
     )
 
 
 def roll_forward(metadata: MetadataStore, state: HistoryState, copy: HistoryRecord) -> None:
     """Apply the prepared commit if it has the `copy`, because readers may have seen it before a restore."""
-    if state.record == copy and not state.needs_recovery:
-        commit = read_record(metadata, PREPARED_KEY, PreparedCommit)
-        if commit and commit.record == copy:
-            apply_commit(metadata, commit, state.revision)
+    if state.record == copy and not state.needs_recovery and (entry := metadata.get(PREPARED_KEY)):
+        commit = msgspec.msgpack.decode(entry.value, type=PreparedCommit)
+        if commit.record == copy:
+            apply_commit(metadata, commit, entry.revision)
 
 
 def list_history_copies(objects: ObjectStore) -> list[tuple[HistoryRecord, str]]:
@@ -135,12 +157,38 @@ def read_history_copy(objects: ObjectStore) -> HistoryRecord:
     return max((record for record, _ in list_history_copies(objects)), default=HistoryRecord())
 
 
-def write_history_copy(objects: ObjectStore, record: HistoryRecord) -> None:
-    """`record` must have been committed to the metadata store.
+def write_history_copy(
+    objects: ObjectStore, record: HistoryRecord, contents: CopyContents | None = None
+) -> str:
+    """Return the copy's name. `record` must have been committed to the metadata store.
 
-    A copy is an empty object with a new name, so it cannot be torn, replaced by a late write, or blocked by
-    the lock of a write that hangs.
+    Each copy has a new name, so it cannot be replaced by a late write, or blocked by a write that hangs.
     """
-    objects.put(
-        f"{_COPY_DIRECTORY}/{record.era}-{record.epoch}-{record.sequence}-{secrets.token_hex(4)}", b""
-    )
+    name = f"{_COPY_DIRECTORY}/{'-'.join(map(str, astuple(record)))}-{secrets.token_hex(4)}"
+    objects.put(name, encode_header(zlib.compress(msgspec.msgpack.encode(contents), 1)))
+    return name
+
+
+def read_copied_values(objects: ObjectStore) -> dict[str, bytes] | None:
+    """Return the values of the last commit, or None if its era has none, or they are in another format.
+
+    Raises `UnreadableObjectError`.
+    """
+
+    def read_contents(name: str) -> CopyContents | None:
+        data = zlib.decompress(read_header(objects, name, bytes)[0])
+        return msgspec.msgpack.decode(data, type=CopyContents | None)
+
+    copies = list_history_copies(objects)
+    names = [name for record, name in copies if record.era == copies[-1][0].era and not record.is_recovering]
+    if not names or (last := read_contents(names[-1])) is None:
+        return None
+    earlier_names = list(set(last.locations.values()))
+    earlier = dict(zip(earlier_names, map_concurrently(read_contents, earlier_names), strict=True))
+    values = dict(last.values)
+    for key, name in last.locations.items():
+        contents = earlier[name]
+        assert contents is not None
+        values[key] = contents.values[key]
+    pipeline = msgspec.msgpack.decode(values[PIPELINE_KEY], type=PipelineRecord)
+    return values if pipeline.format_version == FORMAT_VERSION else None

@@ -14,6 +14,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from typing import TypeVar
 
+import msgspec
+
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.history import (
     HISTORY_KEY,
@@ -65,7 +67,7 @@ class PipelineGuard:
             started_at, state = time.monotonic(), self._read_state()
         if state.pipeline_id != self._storage.pipeline_id:
             raise TransientError(f"pipeline {self._storage.pipeline_id} is not in the metadata store")
-        if self._has_era_ended(state):
+        if self._is_superseded(state):
             raise OutdatedMetadataError
         self._checked_at = started_at
         return records
@@ -77,19 +79,19 @@ class PipelineGuard:
         return copy
 
     def check_versions(self, served: Iterable[ViewRecord], stored: Iterable[ViewRecord]) -> None:
-        """End the era if a build's `stored` version is below one that was `served` before it was read.
+        """Start a recovery if a build's `stored` version is below one that was `served` before it was read.
 
         A version from a coordinator's report can be newer than the last record that was checked.
         """
         versions = {record.build: record.version or 0 for record in stored}
         if any(versions.get(record.build, math.inf) < (record.version or 0) for record in served):
             state = self._read_state()
-            if state.pipeline_id == self._storage.pipeline_id and not self._has_era_ended(state):
+            if state.pipeline_id == self._storage.pipeline_id and not self._is_superseded(state):
                 self._mark_outdated(state)
             raise OutdatedMetadataError
 
     async def raise_on_replacement(self, interval_seconds: float) -> None:
-        """Raise ConfigError once another pipeline exists, or OutdatedMetadataError once the era ends."""
+        """Raise ConfigError once another pipeline exists, or OutdatedMetadataError after a loss."""
         own_id = self._storage.pipeline_id
         while True:
             await asyncio.sleep(interval_seconds)
@@ -102,7 +104,7 @@ class PipelineGuard:
                 raise ConfigError(
                     f"pipeline {state.pipeline_id} has replaced pipeline {own_id}", "Restart this node."
                 )
-            if self._has_era_ended(state):
+            if self._is_superseded(state):
                 raise OutdatedMetadataError
 
     def _wait_for_copy_or_renewal(self) -> None:
@@ -128,11 +130,12 @@ class PipelineGuard:
         return max((entries[key].revision for key in keys), default=ABSENT)
 
     def _mark_outdated(self, state: HistoryState) -> None:
-        era = max(state.record.era, state.outdated_era or 0)
-        self._storage.metadata.commit_transaction({HISTORY_KEY: state.revision}, {OUTDATED_KEY: b"%d" % era})
+        lost_record = msgspec.msgpack.encode(max(state.record, state.lost_record or state.record))
+        self._storage.metadata.commit_transaction({HISTORY_KEY: state.revision}, {OUTDATED_KEY: lost_record})
 
-    def _has_era_ended(self, state: HistoryState) -> bool:
-        return state.needs_recovery or state.record.era != self._storage.era
+    def _is_superseded(self, state: HistoryState) -> bool:
+        record, storage = state.record, self._storage
+        return state.needs_recovery or (record.era, record.first_epoch) != (storage.era, storage.first_epoch)
 
     def _read_state(self) -> HistoryState:
         """Also tell the other nodes if the state is outdated."""

@@ -8,12 +8,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from crossfeed.config.pipeline import METADATA_FILE_NAME, Config, StorageConfig
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.etcd import EtcdMetadataStore
 from crossfeed.storage.etcd_client import Credentials, create_tls_context
-from crossfeed.storage.history import HISTORY_KEYS, OUTDATED_KEY, read_history
+from crossfeed.storage.history import HISTORY_KEYS, OUTDATED_KEY, HistoryRecord, read_history
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore, SqliteMetadataStore
 from crossfeed.storage.object_store import MARKER_NAME, LocalObjectStore, ObjectNotFoundError, ObjectStore
 from crossfeed.storage.owned_record import read_record
@@ -29,8 +30,8 @@ _PIPELINE_ID_SIZE = 6
 class PipelineStorage:
     """Object names are relative to a directory named `pipeline_id`, so pipelines never share objects.
 
-    `metadata_location` tells the metadata stores of different pipelines apart. `era` is explained in
-    `history`.
+    `metadata_location` tells the metadata stores of different pipelines apart. `era` and `first_epoch` are
+    those of the `HistoryRecord`.
     """
 
     pipeline_id: str
@@ -38,6 +39,7 @@ class PipelineStorage:
     objects: ObjectStore
     metadata_location: str = ""
     era: int = 0
+    first_epoch: int = 0
 
 
 def create_pipeline_id() -> str:
@@ -59,6 +61,22 @@ def open_storage(config: Config) -> PipelineStorage:
     storage = _open_objects(config, metadata, record)
     write_id_file(config, storage.pipeline_id, storage.metadata_location)
     return storage
+
+
+def recreate_pipeline(config: Config, record: PipelineRecord) -> PipelineStorage:
+    """Store `record` in a metadata store that has lost it, as outdated. It may be of a copy of the bucket."""
+    metadata = _open_metadata(config)
+    record = replace(
+        record, storage_url=config.storage.url, extra_bucket_urls=_list_extra_bucket_urls(config)
+    )
+    writes = {
+        **dict.fromkeys(HISTORY_KEYS),
+        PIPELINE_KEY: msgspec.msgpack.encode(record),
+        OUTDATED_KEY: msgspec.msgpack.encode(HistoryRecord()),
+    }
+    if metadata.commit_transaction({PIPELINE_KEY: ABSENT}, writes) is None:
+        raise ConfigError("another process has created a pipeline in the metadata store")
+    return _open_objects(config, metadata, record)
 
 
 def open_existing_storage(config: Config) -> PipelineStorage | None:
@@ -137,7 +155,9 @@ def _open_metadata(config: Config) -> MetadataStore:
         password = etcd.password.get_secret_value() if etcd.password else ""
         credentials = None if etcd.user is None else Credentials(etcd.user, password)
         return EtcdMetadataStore(etcd.urls, etcd.prefix, credentials, create_tls_context(etcd))
-    return SqliteMetadataStore(config.local_directory / METADATA_FILE_NAME, {OUTDATED_KEY: b"0"})
+    return SqliteMetadataStore(
+        config.local_directory / METADATA_FILE_NAME, {OUTDATED_KEY: msgspec.msgpack.encode(HistoryRecord())}
+    )
 
 
 def _check_not_lost(config: Config) -> None:
@@ -153,8 +173,8 @@ def _check_not_lost(config: Config) -> None:
     problems = [
         (
             f"{config.local_directory} has no pipeline, but {path} names pipeline {item.pipeline_id}",
-            "Mount its volume. If that pipeline is lost or was deleted, run `crossfeed drop`. If that does "
-            f"not find it, delete {path}",
+            "Mount its volume, or run `crossfeed restore`. If its objects are lost or were deleted, run "
+            f"`crossfeed drop`. If that does not find it, delete {path}",
             item.pipeline_id,
         )
         for path, item in read_id_files(config).items()
@@ -162,7 +182,7 @@ def _check_not_lost(config: Config) -> None:
         (
             f"the metadata store has no pipeline, but {config.storage.url} has the objects of pipeline "
             f"{pipeline_id}, whose metadata was {location}",
-            "Restore the metadata store from a backup, or run `crossfeed drop`. A second pipeline needs "
+            "Run `crossfeed restore`, or `crossfeed drop`. A second pipeline needs "
             f"another storage.url. If `drop` does not find it, delete {config.storage.url}/{pipeline_id}",
             pipeline_id,
         )
@@ -189,9 +209,9 @@ def _check_metadata_file(config: Config) -> None:
             raise ConfigError(
                 f"{path} {problem}, but {config.storage.url} has the objects of pipeline {pipeline_id}",
                 f"Restore storage.local_directory, or move that pipeline's {METADATA_FILE_NAME}* there. If "
-                "that file is lost, run `crossfeed drop`, and delete any of those objects that it leaves, "
-                f"and any slot and publication named crossfeed_{pipeline_id}_*. A second pipeline needs "
-                "another storage.url.",
+                "that file is lost, run `crossfeed restore`. Or run `crossfeed drop`, and delete any of "
+                f"those objects that it leaves, and any slot and publication named crossfeed_{pipeline_id}_*"
+                ". A second pipeline needs another storage.url.",
             )
 
 
@@ -229,5 +249,5 @@ def _open_objects(config: Config, metadata: MetadataStore, record: PipelineRecor
             f"Restore its URLs, in this order: {record.extra_bucket_urls}.",
         )
     objects = open_pipeline_objects(config.storage, record.pipeline_id)
-    era = read_history(metadata).record.era
-    return PipelineStorage(record.pipeline_id, metadata, objects, format_metadata_location(config), era)
+    history, location = read_history(metadata).record, format_metadata_location(config)
+    return PipelineStorage(record.pipeline_id, metadata, objects, location, history.era, history.first_epoch)

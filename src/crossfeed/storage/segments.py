@@ -37,6 +37,12 @@ class Segment(msgspec.Struct, frozen=True):
     complete_at: float
 
 
+class _StoredSegment(Segment, frozen=True):
+    """`record` is the encoded `CaptureRecord` that registers the segment, if it ends at a checkpoint."""
+
+    record: bytes = b""
+
+
 class Stream(msgspec.Struct, frozen=True):
     """A sequence of objects, of which those from `first_sequence` up to `next_sequence` are registered.
 
@@ -86,6 +92,7 @@ def write_segment(
     changes: Mapping[str, Changes],
     position: Position | None = None,
     complete_at: float = 0.0,
+    record: bytes = b"",
 ) -> Segment:
     """Write a segment, and return what `read_segment` would."""
     builder = ObjectBuilder(name)
@@ -96,7 +103,7 @@ def write_segment(
         for table_name, part in changes.items()
     }
     segment = Segment(parts, position, complete_at)
-    header = encode_header(segment)
+    header = encode_header(_StoredSegment(parts, position, complete_at, record))
     builder.write(store, header)
     return _shift_extents(segment, len(header))
 
@@ -104,6 +111,14 @@ def write_segment(
 def read_segment(store: ObjectStore, name: str) -> Segment:
     """Return a segment's header, with the extents' offsets counted from the start of the object."""
     return _shift_extents(*read_header(store, name, Segment))
+
+
+def read_segment_record(store: ObjectStore, name: str) -> bytes:
+    """Raises `UnreadableObjectError` unless the whole segment has been written."""
+    segment, header_size = read_header(store, name, _StoredSegment)
+    for part in _shift_extents(segment, header_size).parts.values():
+        read_table(store, part.extent)
+    return segment.record
 
 
 def _shift_extents(segment: Segment, header_size: int) -> Segment:

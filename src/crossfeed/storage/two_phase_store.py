@@ -1,46 +1,65 @@
 """The coordinator's metadata store, which commits the records that readers see as `history` describes.
 
 Concurrent transactions share one prepared commit and one copy, so the requests do not grow with the views.
+
+While the object store takes no write, a new version waits. Other transactions are then applied at once and
+copied later: removing a view is how a full store is freed, and a served record never passes a committed one.
 """
 
 import logging
 import threading
 import time
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
-from crossfeed.model.errors import FencedError, TransientError
+from crossfeed.model.errors import ConfigError, FencedError, TransientError
 from crossfeed.storage.fencing import FencedMetadataStore, acquire_fence
 from crossfeed.storage.history import (
     HISTORY_KEY,
     HISTORY_KEYS,
     OUTDATED_KEY,
     PREPARED_KEY,
+    CopyContents,
     HistoryRecord,
     HistoryState,
     OutdatedMetadataError,
     PreparedCommit,
     apply_commit,
+    list_history_copies,
     read_history,
     write_history_copy,
 )
-from crossfeed.storage.marker import check_marker
+from crossfeed.storage.marker import StorageMismatchError, check_marker
 from crossfeed.storage.metadata_store import ABSENT, MAX_TRANSACTION_KEY_COUNT
-from crossfeed.storage.object_store import ObjectStoreError
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import VIEWS_PREFIX
+from crossfeed.storage.records import PIPELINE_KEY, VIEW_RECORD_PREFIX, VIEWS_PREFIX, is_migration_pending
 from crossfeed.storage.serving_records import SERVED_GROUP_PREFIX, SERVED_RECORD_PREFIX
 
 _VISIBLE_PREFIXES = (VIEWS_PREFIX, SERVED_RECORD_PREFIX, SERVED_GROUP_PREFIX)
 _MAX_BATCH_KEY_COUNT = MAX_TRANSACTION_KEY_COUNT - len(HISTORY_KEYS)
 _RETRY_DELAY = 0.25
+_KEPT_COPY_COUNT = 8
+"""A listing is not atomic, so it could miss both a new copy and its deleted predecessor."""
 _logger = logging.getLogger(__name__)
+
+
+class _Copy(NamedTuple):
+    """`locations` has, by key, the name of the copy with its value."""
+
+    record: HistoryRecord
+    locations: dict[str, str]
+
+
+class _CopyError(TransientError):
+    """The object store has failed, and the transaction has had no effect."""
 
 
 @dataclass
@@ -57,10 +76,8 @@ class _Transaction:
 class TwoPhaseMetadataStore(FencedMetadataStore):
     """Construction fences the earlier epochs, and must follow a `PipelineGuard.check_pipeline`.
 
-    A write of a record that readers see waits while a remote object store fails.
-
     Attributes:
-        object_store_error: Why writes are waiting.
+        object_store_error: Why the last commit has no copy.
     """
 
     def __init__(self, storage: PipelineStorage, fence_key: str, epoch: int) -> None:
@@ -73,19 +90,66 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
         self._queue_lock = threading.Lock()
         self._is_committing = False
         self._state: HistoryState | None = None
+        self._last_copy: _Copy | None = None
+        self._uncopied_count = self._copied_count = 0  # Of the transactions that skipped the phases.
         self._is_object_store_checked = False
+        self._is_copy_pending = False
         self.object_store_error: str | None = None
         # The check has applied a commit that readers may have seen. Any other must not be applied later.
-        while self.get(PREPARED_KEY):
-            state = self._read_state()
-            writes = {HISTORY_KEY: msgspec.msgpack.encode(state.record), PREPARED_KEY: None}
-            self._fenced.commit_transaction({HISTORY_KEY: state.revision}, writes)
+        self._fenced.delete(PREPARED_KEY)
 
     def commit_transaction(
         self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]
     ) -> dict[str, int] | None:
         if not any(key.startswith(_VISIBLE_PREFIXES) for key in writes):
             return self._fenced.commit_transaction(expected_revisions, writes)
+        if any(key.startswith(VIEW_RECORD_PREFIX) and value is not None for key, value in writes.items()):
+            return self._commit_with_retries(expected_revisions, writes)
+        with suppress(_CopyError):
+            return self._submit_transaction(expected_revisions, writes)
+        try:
+            return self._fenced.commit_transaction(expected_revisions, writes)
+        finally:
+            with self._queue_lock:
+                self._uncopied_count += 1
+                if not self._is_copy_pending:
+                    threading.Thread(target=self._copy_records, daemon=True).start()
+                    self._is_copy_pending = True
+
+    def delete_old_copies(self) -> None:
+        """Keep the copies that have the values of this store's last commit, and all later ones."""
+        if last_copy := self._last_copy:
+            copies = list_history_copies(self._storage.objects)[:-_KEPT_COPY_COUNT]
+            old_names = {name for record, name in copies if record < last_copy.record}
+            self._storage.objects.delete(list(old_names.difference(last_copy.locations.values())))
+
+    def _copy_records(self) -> None:
+        """Commit empty transactions until a copy has all that was applied without one."""
+        while True:
+            try:
+                self._commit_with_retries({}, {})
+            except (ConfigError, FencedError, OutdatedMetadataError):
+                return  # The coordinator ends too.
+            except TransientError:
+                time.sleep(_RETRY_DELAY)
+            with self._queue_lock:
+                if self._copied_count == self._uncopied_count:
+                    self._is_copy_pending = False
+                    return
+
+    def _commit_with_retries(
+        self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]
+    ) -> dict[str, int] | None:
+        while True:
+            with suppress(_CopyError):
+                return self._submit_transaction(expected_revisions, writes)
+            if self.is_fenced():
+                raise FencedError(f"another process has taken over from epoch {self._epoch}")
+            time.sleep(_RETRY_DELAY)
+
+    def _submit_transaction(
+        self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]
+    ) -> dict[str, int] | None:
         transaction = _Transaction(expected_revisions, writes)
         with self._queue_lock:
             self._queue.append(transaction)
@@ -136,10 +200,11 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
         self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]
     ) -> dict[str, int] | None:
         if not self._is_object_store_checked:
-            self._wait_for_object_store(None)
+            with self._translate_errors():
+                self._check_object_store()
         while True:
             state = self._state or self._read_state()
-            record = HistoryRecord(state.record.era, self._epoch, state.record.sequence + 1)
+            record = replace(state.record.increment_sequence(), epoch=self._epoch)
             commit = PreparedCommit(record, expected_revisions, writes)
             prepared = self._fenced.commit_transaction(
                 {**expected_revisions, HISTORY_KEY: state.revision, OUTDATED_KEY: ABSENT},
@@ -149,15 +214,49 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
                 break
             if self._read_state().revision == state.revision:
                 return None
-        self._wait_for_object_store(record)
-        applied_record = record.increment_sequence()
-        if revisions := apply_commit(self._fenced, commit, prepared[HISTORY_KEY]):
-            self._state = state._replace(record=applied_record, revision=revisions[HISTORY_KEY])
+        # After an unknown outcome, or a transaction without a copy, the next copy has all values.
+        uncopied_count, last_copy, self._last_copy = self._uncopied_count, self._last_copy, None
+        contents = self._build_contents(writes, last_copy if uncopied_count == self._copied_count else None)
+        try:
+            with self._translate_errors():
+                name = write_history_copy(self._storage.objects, record, contents)
+            revisions = apply_commit(self._fenced, commit, prepared[PREPARED_KEY])
+        except TransientError:
+            # A full etcd still deletes. Readers would otherwise try to apply the commit, and fail.
+            self._fenced.delete(PREPARED_KEY)
+            if (revisions := self._read_applied_revisions(commit)) is None:
+                raise
             return revisions
-        if self._read_state().record != applied_record:
+        if revisions is not None:
+            self._state = state._replace(record=record.increment_sequence(), revision=revisions[HISTORY_KEY])
+        elif (revisions := self._read_applied_revisions(commit)) is None:
             return None
-        # A node that was starting has rolled the commit forward.
-        return {key: entry.revision for key in writes if (entry := self.get(key))}
+        self._copied_count, self.object_store_error = uncopied_count, None
+        if contents:
+            self._last_copy = _Copy(record, {**contents.locations, **dict.fromkeys(contents.values, name)})
+        return revisions
+
+    def _build_contents(
+        self, writes: Mapping[str, bytes | None], parent: _Copy | None
+    ) -> CopyContents | None:
+        """Return None during a migration, which writes the views' records in another process."""
+        values: dict[str, bytes | None] = {}
+        if parent is None:
+            if is_migration_pending(self) or (pipeline := self.get(PIPELINE_KEY)) is None:
+                return None
+            values = {key: entry.value for key, entry in self.get_prefix(VIEWS_PREFIX).items()}
+            values[PIPELINE_KEY] = pipeline.value
+        values |= {key: value for key, value in writes.items() if key.startswith(VIEWS_PREFIX)}
+        return CopyContents(
+            {key: value for key, value in values.items() if value is not None},
+            {key: name for key, name in parent.locations.items() if key not in values} if parent else {},
+        )
+
+    def _read_applied_revisions(self, commit: PreparedCommit) -> dict[str, int] | None:
+        """Return None unless `commit` has been applied, as by a starting node that rolled it forward."""
+        if self._read_state().record != commit.record.increment_sequence():
+            return None
+        return {key: entry.revision for key in commit.writes if (entry := self.get(key))}
 
     def _read_state(self) -> HistoryState:
         state = read_history(self._fenced)
@@ -166,28 +265,20 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
         self._state = state
         return state
 
-    def _wait_for_object_store(self, record: HistoryRecord | None) -> None:
-        """Write the copy of `record`, if there is one. Check the store at first, and after each failure."""
-        while True:
-            try:
-                if not self._is_object_store_checked:
-                    self._check_object_store()
-                self._is_object_store_checked = False
-                if record:
-                    write_history_copy(self._storage.objects, record)
-            except ObjectStoreError as error:
-                if not self.object_store_error:
-                    _logger.warning("commits wait for the object store: %s", error)
-                self.object_store_error = str(error)
-                with suppress(TransientError):
-                    if self.is_fenced():
-                        raise FencedError(
-                            f"another process has taken over from epoch {self._epoch}"
-                        ) from None
-                time.sleep(_RETRY_DELAY)
-            else:
-                self._is_object_store_checked, self.object_store_error = True, None
-                return
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        """After a failure the object store is checked again, since its volume may have been unmounted."""
+        self._is_object_store_checked = False
+        try:
+            yield
+        except (StorageMismatchError, OutdatedMetadataError):
+            raise
+        except TransientError as error:
+            if not self.object_store_error:
+                _logger.warning("new versions wait for the object store: %s", error)
+            self.object_store_error = str(error)
+            raise _CopyError(error.message, error.hint) from error
+        self._is_object_store_checked = True
 
     def _check_object_store(self) -> None:
         """The lease may have been taken while the copy was unreadable."""

@@ -4,16 +4,15 @@ import itertools
 import shutil
 import time
 from contextlib import suppress
-from functools import partial
 
 import psutil
 import psycopg
 import pytest
 
 from crossfeed.config.loader import load_config
-from crossfeed.storage.history import PREPARED_KEY, list_history_copies, read_history, read_history_copy
+from crossfeed.storage.history import list_history_copies, read_history, read_history_copy
 from crossfeed.storage.pipeline_storage import open_existing_storage
-from crossfeed.storage.records import VIEW_RECORD_PREFIX, ShardId, read_log_ends
+from crossfeed.storage.records import VIEW_RECORD_PREFIX
 from crossfeed.storage.serving_records import SERVED_RECORD_PREFIX
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.servers import EtcdCluster, MinioServer
@@ -52,7 +51,8 @@ def test_queries_and_takeovers_outlast_the_object_store(
             time.sleep(GAP_SECONDS)
         assert wait_until(lambda: try_query(cluster.gateway), timeout=60) == [(1,), (2,)]
         execute_sql(url, "INSERT INTO notes VALUES ('This moves only the position.')")
-        wait_until(lambda: cluster.metadata.get(PREPARED_KEY), timeout=60)
+        status_query = "SELECT status FROM crossfeed.positions"
+        wait_until(lambda: try_query(cluster.gateway, status_query) == [("stale",)], timeout=60)
         assert try_query(cluster.gateway) == [(1,), (2,)]
         cluster.coordinator.kill()
         wait_until(standby.read_lease_epoch, timeout=60)
@@ -89,9 +89,10 @@ def test_backup_from_an_outage_of_the_object_store_takes_no_position_back(tmp_pa
         rows = try_query(cluster.gateway, "SELECT version, generation, position FROM crossfeed.positions")
         return rows and rows[0][0] and (*rows[0][:2], int(rows[0][2].replace("/", ""), 16))
 
-    def has_capture_passed(offset):
+    def has_moved_or_stopped():
         execute_sql(url, "INSERT INTO notes VALUES ('This moves only the position.')")
-        return read_log_ends(cluster.metadata)[ShardId("east", 0)][1] > offset
+        is_stale = try_query(cluster.gateway, "SELECT status FROM crossfeed.positions") == [("stale",)]
+        return is_stale or wait_until(read_position)[0] > first_version + 2
 
     url = create_database()
     with (
@@ -105,8 +106,8 @@ def test_backup_from_an_outage_of_the_object_store_takes_no_position_back(tmp_pa
         data_directory = etcd.members[0].data_directory / "member"
         with pause_processes(psutil.Process(etcd.members[0].pid)):
             shutil.copytree(data_directory, tmp_path / "backup")
-        for _ in range(3):
-            wait_until(partial(has_capture_passed, read_log_ends(cluster.metadata)[ShardId("east", 0)][1]))
+        first_version = wait_until(read_position)[0]
+        wait_until(has_moved_or_stopped)
         served = wait_until(read_position)
         for process in (*cluster.nodes, etcd):
             process.kill()
@@ -119,17 +120,17 @@ def test_backup_from_an_outage_of_the_object_store_takes_no_position_back(tmp_pa
 
 
 def test_old_copies_are_deleted(tmp_path, create_database):
-    def has_deleted_first_copy():
+    def has_deleted_copy():
         execute_sql(url, f"UPDATE orders SET amount = {next(amounts)}")
-        return first_copy not in list_history_copies(storage.objects)
+        return not first_copies.issubset(list_history_copies(storage.objects))
 
     url, amounts = create_database(), itertools.count()
     config_path = write_config(tmp_path, {"erp": url}, {"amounts": "FROM erp.orders"})
     with Pipeline(config_path, worker_count=1) as pipeline:
         fetch_view_rows(pipeline, "amounts")
         storage = open_existing_storage(load_config(config_path))
-        first_copy = list_history_copies(storage.objects)[0]
-        wait_until(has_deleted_first_copy)
+        first_copies = set(list_history_copies(storage.objects))
+        wait_until(has_deleted_copy)
         assert pipeline.stop() == 0
     copy = read_history_copy(storage.objects)
-    assert copy > first_copy[0] and not read_history(storage.metadata, copy).needs_recovery
+    assert copy > max(first_copies)[0] and not read_history(storage.metadata, copy).needs_recovery

@@ -1,13 +1,15 @@
-"""Nodes that keep running while the metadata store loses their pipeline."""
+"""A metadata store that loses the pipeline."""
 
 import pytest
 
 from crossfeed.config.loader import load_config
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError
 from crossfeed.monitoring.report import STATUS_KEY, decode_status
+from crossfeed.storage.history import NUMBERS_PER_ERA
 from crossfeed.storage.object_store import MARKER_NAME
 from crossfeed.storage.pipeline_storage import list_pipeline_ids, open_pipeline_objects, open_storage
 from crossfeed.storage.records import PIPELINE_KEY
+from tests.cli.support import execute_sql
 from tests.waiting import wait_until
 
 VIEWS = {"ids": "SELECT id FROM east.orders"}
@@ -36,3 +38,23 @@ def test_nodes_store_no_records_and_exit_once_another_pipeline_exists(cluster):
     open_storage(config)
     wait_until(lambda: {node.get_exit_code() for node in cluster.nodes} == {CONFIG_ERROR_EXIT_CODE})
     assert list(cluster.metadata.get_prefix("")) == [PIPELINE_KEY]
+
+
+def test_cluster_goes_on_after_all_of_etcd_is_lost(cluster):
+    url, query = cluster.sources["east"], "SELECT version, generation FROM crossfeed.positions"
+    cluster.start_all_roles(VIEWS)
+    for order_id in (3, 4):  # The second loss follows a restore.
+        cluster.wait_for_rows("ids", [(index,) for index in range(1, order_id)])
+        assert "Nothing to restore" in cluster.run_command("restore", VIEWS, "--yes").stdout
+        [(version, generation)] = execute_sql(cluster.gateway.url, query)
+        for node in cluster.nodes:
+            node.kill()
+        cluster.metadata.commit_transaction({}, dict.fromkeys(cluster.metadata.get_prefix("")))
+        execute_sql(url, f"INSERT INTO orders VALUES ({order_id}, 0)")
+        result = cluster.run_command("restore", VIEWS, "--yes")
+        assert f"view ids: {VIEWS['ids']}" in result.stdout and "Restored" in result.stdout, result
+        for node in cluster.nodes:
+            node.launch()
+        cluster.wait_for_rows("ids", [(index,) for index in range(1, order_id + 1)])
+        [(new_version, new_generation)] = execute_sql(cluster.gateway.url, query)
+        assert version < new_version < NUMBERS_PER_ERA and new_generation == generation

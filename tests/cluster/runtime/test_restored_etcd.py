@@ -10,7 +10,7 @@ import pytest
 
 from crossfeed.config.loader import load_config
 from crossfeed.storage.etcd import EtcdMetadataStore
-from crossfeed.storage.history import read_history
+from crossfeed.storage.history import list_history_copies, read_history
 from crossfeed.storage.pipeline_storage import open_existing_storage
 from crossfeed.testbed.servers import EtcdCluster, MinioServer
 from tests.cli.support import execute_sql, list_replication_objects
@@ -22,9 +22,14 @@ VIEWS = {"ids": "SELECT id FROM east.orders"}
 STATE_QUERY = "SELECT version, generation, (SELECT count(*) FROM ids) FROM crossfeed.positions"
 
 
-@pytest.mark.parametrize("keeps_nodes", [False, True])
-def test_no_read_goes_back_across_a_restore(tmp_path, minio, create_database, long_etcd_timeout, keeps_nodes):
-    """A new gateway has an empty disk, and the restored store's revision passes the lost one."""
+@pytest.mark.parametrize(("keeps_nodes", "has_values"), [(False, True), (True, True), (False, False)])
+def test_no_read_goes_back_across_a_restore(
+    tmp_path, minio, create_database, long_etcd_timeout, keeps_nodes, has_values
+):
+    """A new gateway has an empty disk, and the restored store's revision passes the lost one.
+
+    Without `has_values` the last copy is corrupt, so the view is loaded again.
+    """
 
     def insert_order(order_id):
         execute_sql(url, f"INSERT INTO orders VALUES ({order_id}, 0)")
@@ -64,6 +69,8 @@ def test_no_read_goes_back_across_a_restore(tmp_path, minio, create_database, lo
         for node in () if keeps_nodes else cluster.nodes:
             node.kill()
         etcd.kill()
+        if not has_values:
+            objects.put(list_history_copies(objects)[-1][1], b"corrupt")
         shutil.rmtree(data_directory)
         shutil.copytree(tmp_path / "backup", data_directory)
         etcd.start()
@@ -76,6 +83,9 @@ def test_no_read_goes_back_across_a_restore(tmp_path, minio, create_database, lo
         execute_sql(url, "INSERT INTO orders VALUES (6, 0)")
         wait_until(has_new_row_everywhere)
         assert list_replication_objects(url) == replication_objects
+        if has_values:
+            assert execute_sql(cluster.gateway.url, STATE_QUERY)[0][1] == last_state[1]
+            return
         assert "the definitions are the backup's" in str(cluster.read_problem())
         wait_until(
             lambda: lost_names.isdisjoint([*objects.list_names("views"), *objects.list_names("captures")])

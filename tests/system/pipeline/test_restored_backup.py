@@ -2,18 +2,21 @@
 
 import shutil
 
+import pytest
+
 from crossfeed.cli.status import fetch_status
 from crossfeed.config.loader import load_config
 from crossfeed.storage.export_record import read_export_records
-from crossfeed.storage.history import GENERATIONS_PER_ERA, NUMBERS_PER_ERA
+from crossfeed.storage.history import GENERATIONS_PER_ERA, NUMBERS_PER_ERA, list_history_copies
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.freight.environment import FreightEnvironment
-from tests.cli.support import list_replication_objects
+from tests.cli.support import list_replication_objects, run_command
 from tests.system.pipeline.checks import SampleLog
 from tests.system.rebuild.support import ObservedPipeline
 
 
-def test_views_and_the_export_go_on_after_the_metadata_file_is_restored(tmp_path):
+@pytest.mark.parametrize("loss", ["lost file", "outdated file and corrupt copy"])
+def test_views_and_the_export_go_on_after_the_metadata_file_is_restored(tmp_path, loss):
     def get_exported_version():
         record = read_export_records(open_storage(config).metadata, config).get("freight")
         return record.head.view_version if record and record.head and not record.error else 0
@@ -22,9 +25,8 @@ def test_views_and_the_export_go_on_after_the_metadata_file_is_restored(tmp_path
         last_version = samples.read_view("freight").version
         pipeline.wait_for(lambda: get_exported_version() > last_version)
 
-    def has_export_error():
-        status = fetch_status(open_storage(config))
-        return any("delete everything in this one" in (item.error or "") for item in status.exports)
+    def read_generations():
+        return pipeline.query("SELECT source, shard, generation FROM crossfeed.positions ORDER BY 1, 2")
 
     with FreightEnvironment() as environment:
         environment.write_config('[views.freight.export]\nurl = "lake"\ninterval_seconds = 0.5')
@@ -41,17 +43,33 @@ def test_views_and_the_export_go_on_after_the_metadata_file_is_restored(tmp_path
                 run_until_exported()
                 run_until_exported()
                 replication_objects = list_replication_objects(url)
-                assert pipeline.stop() == 0
-                metadata_path.write_bytes((tmp_path / metadata_path.name).read_bytes())
-                metadata_path.with_name("metadata.sqlite3-revision").unlink()
+                generations, objects = read_generations(), open_storage(config).objects
+                pipeline.kill()
+                log_size = len(pipeline.log_path.read_text())
+                for path in config.local_directory.glob("metadata.sqlite3*"):
+                    path.unlink()
+                if loss == "lost file":
+                    result = run_command("restore", environment.config_path, "--yes")
+                    assert "view freight: SELECT" in result.stdout and "Restored" in result.stdout, result
+                else:
+                    metadata_path.write_bytes((tmp_path / metadata_path.name).read_bytes())
+                if is_reloaded := "corrupt" in loss:
+                    objects.put(list_history_copies(objects)[-1][1], b"corrupt")
                 pipeline.start()
-                assert samples.read_view("freight").version > NUMBERS_PER_ERA
-                assert min(pipeline.query("SELECT generation FROM crossfeed.positions")) >= (
-                    GENERATIONS_PER_ERA,
-                )
-                pipeline.wait_for(has_export_error)
-                shutil.rmtree(config.exports["freight"].url)
+                assert (samples.read_view("freight").version > NUMBERS_PER_ERA) == is_reloaded
+                if is_reloaded:
+                    assert min(generation for *_, generation in read_generations()) >= GENERATIONS_PER_ERA
                 run_until_exported()
+                if not is_reloaded:
+                    assert read_generations() == generations
+                    causes = {
+                        item.cause
+                        for source in fetch_status(open_storage(config)).sources
+                        for item in source.egress
+                        if item.source_byte_count
+                    }
+                    assert causes.isdisjoint({"backfill", "repair"})
+                    assert "exported all" not in pipeline.log_path.read_text()[log_size:]
             samples.check_all()
         assert list_replication_objects(url) == replication_objects
-        assert "the definitions are the backup's" in pipeline.log_path.read_text()
+        assert ("the definitions are the backup's" in pipeline.log_path.read_text()) == is_reloaded

@@ -73,6 +73,7 @@ from crossfeed.storage.marker import check_marker
 from crossfeed.storage.object_store import LARGE_PROBE_SIZE, ObjectStoreError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_guard import PipelineGuard
+from crossfeed.storage.record_copies import RecordCopier
 from crossfeed.storage.records import CaptureRecord, ShardId, ViewDefinition, ViewSnapshot
 from crossfeed.storage.segments import Segment, Stream
 from crossfeed.storage.temporary_files import translate_full_disk
@@ -464,7 +465,10 @@ class _ActiveCapture:
                     and time.monotonic() - collected_at >= _GARBAGE_COLLECTION_INTERVAL * scale
                 ):
                     names = storage.objects.list_names(self._shard_id.key)
-                    storage.objects.delete(find_garbage(self._record.value, names))
+                    if (record := self._record.value).checkpoint is None and record.gap_cause:
+                        # The last segment, which has the previous record, is garbage too.
+                        RecordCopier(storage.objects, self._shard_id.key).write_copy(record.writer, record)
+                    storage.objects.delete(find_garbage(record, names))
                     collected_at, collected_state = time.monotonic(), state
             except TransientError as error:
                 _logger.warning("%s", error)

@@ -6,6 +6,9 @@ segments written after that checkpoint are never registered. So each change is i
 
 A second thread makes each batch durable while the next one is read. A write begins only after the one before
 it has succeeded, so the order above holds.
+
+The record is in an object before it is in the metadata store, so that it can be restored: in the header of
+the segment that it registers, or else in a copy of its own.
 """
 
 import math
@@ -15,6 +18,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 
+import msgspec
 from msgspec.structs import replace
 
 from crossfeed.cluster.capture.backfill import (
@@ -54,6 +58,7 @@ from crossfeed.sources.session import SessionRequest
 from crossfeed.storage.encoding import encode_header, read_header
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.record_copies import RecordCopier
 from crossfeed.storage.records import Backfill, CaptureRecord, ShardId, ViewSnapshot
 from crossfeed.storage.segments import Segment, Stream, write_segment
 
@@ -124,6 +129,7 @@ class CaptureSession:
         self._shard_id = ShardId(source.context.source_name, source.context.shard)
         self._store = MeteredObjectStore(store, totals.meter)
         self._record = record
+        self._copier = RecordCopier(self._store, self._shard_id.key)
         self.previous_url_digests = record.value.previous_url_digests
         self._repair_counter = RepairCounter(self._shard_id, get_time)
         self._has_checkpoint = False
@@ -246,15 +252,20 @@ class CaptureSession:
     def _store_batch(self, batch: LogBatch, segment_name: str | None, record: CaptureRecord) -> None:
         """Write the batch's objects and, at a checkpoint, the `record` that registers them."""
         started_at = time.monotonic()
-        if segment_name:
-            position = batch.checkpoint.position if batch.checkpoint else None
-            segment = write_segment(self._store, segment_name, batch.changes, position, self._complete_at)
-            self.unreported_segments[segment_name] = segment
         if batch.state_update:
             record = replace(record, state=self._store_state(record.state, batch.state_update))
+        has_changed, record = record != self._record.value, replace(record, complete_at=self._complete_at)
+        if segment_name:
+            position = batch.checkpoint.position if batch.checkpoint else None
+            encoded = msgspec.msgpack.encode(record) if batch.checkpoint else b""
+            self.unreported_segments[segment_name] = write_segment(
+                self._store, segment_name, batch.changes, position, record.complete_at, encoded
+            )
+        elif batch.checkpoint and (has_changed or not self._has_checkpoint):
+            self._copier.write_copy(record.writer, record)
         if batch.checkpoint:
-            if record != self._record.value:
-                self._record.write(replace(record, complete_at=self._complete_at))
+            if has_changed:
+                self._record.write(record)
             self.source_session.acknowledge(batch.checkpoint)
             if not self._has_checkpoint:
                 self._has_checkpoint = True

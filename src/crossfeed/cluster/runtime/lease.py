@@ -25,12 +25,13 @@ from msgspec.structs import replace
 from crossfeed.cluster.runtime.backoff import Backoff
 from crossfeed.cluster.runtime.health import MIN_SLOW_DELAY, is_much_slower
 from crossfeed.model.addresses import Address
-from crossfeed.model.errors import FencedError, TransientError
+from crossfeed.model.errors import ConfigError, FencedError, TransientError
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.owned_record import OwnedRecord, read_record
 from crossfeed.storage.records import LeaseRecord, StandbyRecord
 
+LEASE_PREFIX = "leases/"
 COORDINATOR_LEASE_KEY = "leases/coordinator"
 COORDINATOR_FENCE_KEY = "leases/coordinator-fence"
 EXPORTER_LEASE_KEY = "leases/exporter"
@@ -64,6 +65,18 @@ def release_held_leases() -> None:
     for lease, renewer in _held_leases.copy().items():
         lease.abandon()
         renewer.join(_RELEASE_TIMEOUT)
+
+
+def check_leases_are_idle(metadata: MetadataStore) -> None:
+    """Raise `ConfigError` if a lease is renewed within `LEASE_DURATION`."""
+    if leases := metadata.get_prefix(LEASE_PREFIX):
+        time.sleep(LEASE_DURATION)
+        current = metadata.get_prefix(LEASE_PREFIX)
+        if renewed := [key.removeprefix(LEASE_PREFIX) for key in current if current[key] != leases.get(key)]:
+            raise ConfigError(
+                f"the pipeline is running: these roles renew their leases: {', '.join(renewed)}",
+                "Stop every node, and run the command again.",
+            )
 
 
 def report_partition(metadata: MetadataStore, epoch: int) -> None:

@@ -1,13 +1,17 @@
-"""Recovery from outdated metadata (see `crossfeed.storage.history`), by loading every view again.
+"""Recovery from outdated metadata (see `crossfeed.storage.history`).
 
-It keeps the pipeline's id and its applied definitions, and discards the builds and the logs. Any node that
-starts may run it. Each step can be repeated, and is fenced by the era's `HistoryRecord`, so a paused node
-writes nothing once another has finished. No object is deleted until the views are published again.
+It restores the records from the objects (see `restoration`). If those lack a commit too, it keeps only the
+pipeline's id and its applied definitions, and every view is loaded again in a new era. No object is then
+deleted until the views are published again.
+
+Any node that starts may run it. Each step can be repeated, and is fenced by the recovery's `HistoryRecord`,
+so a paused node writes nothing once another has finished.
 """
 
 import dataclasses
 import logging
 import time
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -20,9 +24,16 @@ from crossfeed.cluster.runtime.lease import (
     EXPORTER_LEASE_KEY,
     LEASE_DURATION,
 )
+from crossfeed.cluster.runtime.restoration import (
+    EPOCH_MARGIN,
+    find_missing_log,
+    list_capture_objects,
+    restore_capture_records,
+    restore_export_records,
+)
 from crossfeed.cluster.transport.messages import Attempt
-from crossfeed.model.errors import FencedError, TransientError
-from crossfeed.storage.definition_records import DefinitionProblem, store_problem
+from crossfeed.model.errors import FencedError, TransientError, UnreadableObjectError
+from crossfeed.storage.definition_records import DEFINITIONS_PREFIX, DefinitionProblem, store_problem
 from crossfeed.storage.fencing import FencedMetadataStore
 from crossfeed.storage.history import (
     GENERATIONS_PER_ERA,
@@ -32,23 +43,28 @@ from crossfeed.storage.history import (
     PREPARED_KEY,
     HistoryRecord,
     get_era,
+    read_copied_values,
     read_history,
     read_history_copy,
     roll_forward,
     write_history_copy,
 )
 from crossfeed.storage.marker import check_marker
-from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.metadata_store import MAX_TRANSACTION_KEY_COUNT, MetadataStore
+from crossfeed.storage.owned_record import OwnedRecord, read_record
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
     CAPTURE_RECORD_PREFIX,
     CATALOG_KEY,
+    PIPELINE_KEY,
     VIEW_RECORD_PREFIX,
+    VIEWS_PREFIX,
     CaptureRecord,
     Catalog,
     LeaseRecord,
     ShardId,
     read_capture_records,
+    read_view_snapshot,
 )
 from crossfeed.storage.segments import Stream, is_stream_name, parse_stream_name
 from crossfeed.storage.serving_records import SERVING_PREFIX
@@ -67,33 +83,33 @@ def recover_if_outdated(storage: PipelineStorage) -> PipelineStorage:
             return storage
         if not state.needs_recovery:
             roll_forward(storage.metadata, state, copy)
-            return dataclasses.replace(storage, era=state.record.era)
+            return dataclasses.replace(storage, era=state.record.era, first_epoch=state.record.first_epoch)
         check_marker(storage, adds_marker=False)
-        if state.outdated_era is None:
+        if state.lost_record is None:
             metadata = FencedMetadataStore(storage.metadata, HISTORY_KEY, state.revision)
             with suppress(FencedError):
-                _reset_records(dataclasses.replace(storage, metadata=metadata), state.record)
+                write_history_copy(storage.objects, state.record)
+                recover_records = _restore_records if state.record.first_epoch else _reset_records
+                recover_records(dataclasses.replace(storage, metadata=metadata), state.record)
             continue
         time.sleep(LEASE_DURATION)
         if read_history_copy(storage.objects) != copy:
             _logger.warning("the metadata is outdated, and another node is writing to storage.url")
             continue
-        _logger.error(
-            "%s, as after the restore of a backup. Every view is loaded again, and %s. An export that "
-            "reports another writer needs its table deleted",
-            _CAUSE,
-            _DEFINITIONS_NOTICE,
-        )
-        record = HistoryRecord(max(state.record.era, state.outdated_era, copy.era) + 1)
-        writes = {HISTORY_KEY: msgspec.msgpack.encode(record), OUTDATED_KEY: None, PREPARED_KEY: None}
-        storage.metadata.commit_transaction({HISTORY_KEY: state.revision}, writes)
+        latest = read_history(storage.metadata, copy)  # A running node may have reported a later record.
+        if latest.revision == state.revision and (lost_record := latest.lost_record):
+            record = HistoryRecord(max(state.record.era, lost_record.era, copy.era) + 1)
+            if copy >= state.record and copy.increment_sequence() >= lost_record and copy.epoch:
+                record = HistoryRecord(copy.era, *[copy.epoch + EPOCH_MARGIN] * 2)
+            writes = {HISTORY_KEY: msgspec.msgpack.encode(record), OUTDATED_KEY: None, PREPARED_KEY: None}
+            storage.metadata.commit_transaction({HISTORY_KEY: state.revision}, writes)
 
 
 def discard_outdated_builds(storage: PipelineStorage) -> None:
     """For a backup that still needs migration, which would read objects that have been deleted since."""
     state = read_history(storage.metadata, copy := _try_read_copy(storage))
     roll_forward(storage.metadata, state, copy)
-    if state.outdated_era is not None:
+    if state.lost_record is not None:
         metadata = FencedMetadataStore(storage.metadata, HISTORY_KEY, state.revision)
         with suppress(FencedError):
             for key in metadata.get_prefix(VIEW_RECORD_PREFIX):
@@ -122,17 +138,60 @@ def delete_objects_of_earlier_eras(storage: PipelineStorage) -> None:
         )
 
 
+def _restore_records(storage: PipelineStorage, record: HistoryRecord) -> None:
+    """Write the records that the objects have. If they are incomplete, go on with a new era."""
+    metadata, objects = storage.metadata, storage.objects
+    exports = restore_export_records(objects)
+    lease = read_record(metadata, EXPORTER_LEASE_KEY, LeaseRecord)
+    exporter_epoch = max([lease.epoch if lease else 0, *(item.epoch for item in exports.values())])
+    _release_leases(metadata, record.epoch, exporter_epoch + EPOCH_MARGIN)
+    _replace_records(metadata, [], {key: msgspec.msgpack.encode(item) for key, item in exports.items()})
+    try:
+        if (values := read_copied_values(objects)) is None:
+            raise UnreadableObjectError("the last commit has no copy of its records", "")
+        del values[PIPELINE_KEY]
+        _replace_records(metadata, [VIEWS_PREFIX, SERVING_PREFIX, DEFINITIONS_PREFIX], values)
+        captures = restore_capture_records(objects)
+        encoded = {shard_id.key: msgspec.msgpack.encode(item) for shard_id, item in captures.items()}
+        _replace_records(metadata, [CAPTURE_RECORD_PREFIX], encoded)
+        if shard_id := find_missing_log(read_view_snapshot(metadata), captures):
+            raise UnreadableObjectError(f"{shard_id.key} lacks the end of its log", "")
+    except UnreadableObjectError as error:
+        _logger.error("the records cannot be restored from the objects: %s", error.message)
+        metadata.commit_transaction({}, {HISTORY_KEY: msgspec.msgpack.encode(HistoryRecord(record.era + 1))})
+        return
+    metadata.commit_transaction({}, {HISTORY_KEY: msgspec.msgpack.encode(record.increment_sequence())})
+    _logger.warning("%s. Its records have been restored from the objects", _CAUSE)
+
+
+def _replace_records(metadata: MetadataStore, prefixes: Sequence[str], values: Mapping[str, bytes]) -> None:
+    """Write `values`, and delete the other keys that have one of `prefixes`."""
+    writes = [
+        *({key: None for prefix in prefixes for key in metadata.get_prefix(prefix)} | dict(values)).items()
+    ]
+    for start in range(0, len(writes), MAX_TRANSACTION_KEY_COUNT):
+        metadata.commit_transaction({}, dict(writes[start : start + MAX_TRANSACTION_KEY_COUNT]))
+
+
+def _release_leases(metadata: MetadataStore, epoch: int, exporter_epoch: int) -> None:
+    writes = {
+        key: msgspec.msgpack.encode(LeaseRecord(key_epoch, "", None, is_released=True))
+        for key, key_epoch in ((COORDINATOR_LEASE_KEY, epoch), (EXPORTER_LEASE_KEY, exporter_epoch))
+    }
+    metadata.commit_transaction({}, writes | {COORDINATOR_FENCE_KEY: msgspec.msgpack.encode(epoch)})
+
+
 def _reset_records(storage: PipelineStorage, record: HistoryRecord) -> None:
     """The listings find the builds and the shards that only the lost commits had."""
-    metadata, objects, epoch = storage.metadata, storage.objects, record.era * NUMBERS_PER_ERA
-    write_history_copy(objects, record)
-    lease = msgspec.msgpack.encode(LeaseRecord(epoch, "", None, is_released=True))
-    fence = msgspec.msgpack.encode(epoch)
-    metadata.commit_transaction(
-        {}, {COORDINATOR_FENCE_KEY: fence, COORDINATOR_LEASE_KEY: lease, EXPORTER_LEASE_KEY: lease}
+    _logger.error(
+        "%s, as after the restore of a backup. Every view is loaded again, and %s. An export that "
+        "reports another writer needs its table deleted",
+        _CAUSE,
+        _DEFINITIONS_NOTICE,
     )
-    paths = [name.split("/") for name in objects.list_names(CAPTURE_RECORD_PREFIX) if is_stream_name(name)]
-    listed_ids = {ShardId(path[1], int(path[2])) for path in paths if path[2].isdecimal()}
+    metadata, objects, epoch = storage.metadata, storage.objects, record.era * NUMBERS_PER_ERA
+    _release_leases(metadata, epoch, epoch)
+    listed_ids = list_capture_objects(objects).keys()
     for shard_id in listed_ids | read_capture_records(metadata).keys():
         _reset_capture_record(storage, shard_id, record.era)
     directories = {name.split("/")[2] for name in objects.list_names(VIEW_RECORD_PREFIX)}

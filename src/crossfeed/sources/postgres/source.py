@@ -18,7 +18,7 @@ from crossfeed.sources.postgres.client.url_secrets import redact_url, restore_ur
 from crossfeed.sources.postgres.failover.hosts import list_server_urls
 from crossfeed.sources.postgres.failover.synchronous_standby import list_standby_warnings
 from crossfeed.sources.postgres.log.replication import check_replication_connection
-from crossfeed.sources.postgres.log.slot import drop_slot, try_drop_unused_slot
+from crossfeed.sources.postgres.log.slot import drop_slot, is_slot_in_use, try_drop_unused_slot
 from crossfeed.sources.postgres.prerequisites import check_prerequisites, list_warnings
 from crossfeed.sources.postgres.reads.checksums import PostgresChecksums
 from crossfeed.sources.postgres.reads.held_snapshots import HistoryLimits
@@ -137,6 +137,10 @@ class PostgresSource(Source[PostgresConfig]):
         with self._connect() as connection:
             drop_slot(connection, keeps_other_databases)
             drop_publication(connection)
+
+    def is_log_in_use(self) -> bool:
+        with self._connect() as connection:
+            return is_slot_in_use(connection)
 
     def drop_inactive_log(self, max_offset: int | None) -> None:
         with self._connect() as connection:

@@ -5,13 +5,12 @@ from contextlib import suppress
 
 from crossfeed.cluster.runtime.recovery import delete_objects_of_earlier_eras
 from crossfeed.model.errors import TransientError
-from crossfeed.storage.history import list_history_copies, read_history
+from crossfeed.storage.history import read_history
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import read_view_snapshot
+from crossfeed.storage.two_phase_store import TwoPhaseMetadataStore
 
 _DELETION_CHECK_INTERVAL = 10.0
-_KEPT_COPY_COUNT = 8
-"""A listing is not atomic, so it could miss both a new copy and its deleted predecessor."""
 
 
 async def delete_old_copies(storage: PipelineStorage) -> None:
@@ -19,8 +18,8 @@ async def delete_old_copies(storage: PipelineStorage) -> None:
 
     def delete_copies(last_revision: int) -> int:
         if (revision := read_history(storage.metadata).revision) != last_revision:
-            copies = list_history_copies(storage.objects)
-            storage.objects.delete([name for _, name in copies[:-_KEPT_COPY_COUNT]])
+            assert isinstance(storage.metadata, TwoPhaseMetadataStore)
+            storage.metadata.delete_old_copies()
         return revision
 
     revision = 0

@@ -120,6 +120,15 @@ def is_slot_active(connection: Connection) -> bool:
     return bool(connection.query(f"SELECT 1 {_SLOT_SELECTION} AND active", parameters))
 
 
+def is_slot_in_use(connection: Connection) -> bool:
+    """Return whether the slot in this database is streamed or polled."""
+    query = (
+        "SELECT 1 FROM pg_replication_slots WHERE starts_with(slot_name, %s) "
+        "AND database = current_database()"
+    )
+    return is_slot_active(connection) or bool(connection.query(query, [get_copy_prefix(connection.context)]))
+
+
 def try_drop_unused_slot(connection: Connection, max_lsn: int | None) -> bool:
     """Drop the slot in this database, unless it is past `max_lsn`. Return whether there is none now.
 

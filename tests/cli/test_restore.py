@@ -1,0 +1,76 @@
+"""`crossfeed restore` after the loss of the metadata, and of a copy of the objects."""
+
+import shutil
+
+import pytest
+
+from crossfeed.config.loader import load_config
+from crossfeed.storage.pipeline_storage import open_storage
+from crossfeed.testbed.pipeline import Pipeline
+from tests.cli.support import execute_sql, fetch_view_rows, run_command, write_config
+from tests.waiting import wait_until
+
+VIEWS = {"ids": "SELECT id FROM erp.orders"}
+STATE_QUERY = "SELECT version, generation FROM crossfeed.positions"
+
+
+def insert_order(url, pipeline, order_id):
+    execute_sql(url, f"INSERT INTO orders VALUES ({order_id}, 0)")
+    expected = [(index,) for index in range(1, order_id + 1)]
+    wait_until(lambda: fetch_view_rows(pipeline, "ids") == expected)
+    return execute_sql(pipeline.url, STATE_QUERY)[0]
+
+
+def delete_metadata(directory):
+    for path in directory.glob("data/metadata.sqlite3*"):
+        path.unlink()
+
+
+def test_older_copy_of_the_objects_is_repaired_and_takes_no_slot_in_use(tmp_path, create_database):
+    url, original, copy = create_database(), tmp_path / "original", tmp_path / "copy"
+    original.mkdir()
+    config_path = write_config(original, {"erp": url}, VIEWS)
+    with Pipeline(config_path, worker_count=1) as pipeline:
+        insert_order(url, pipeline, 3)
+        assert pipeline.stop() == 0
+        shutil.copytree(
+            original / "data", copy / "data", ignore=shutil.ignore_patterns("cache", "metadata.*")
+        )
+        copy_path = write_config(copy, {"erp": url}, VIEWS)
+        pipeline.start()
+        insert_order(url, pipeline, 4)
+        _, generation = insert_order(url, pipeline, 5)
+        assert (
+            "is running: it reads the log of source 'erp'"
+            in run_command("restore", copy_path, "--yes").stdout
+        )
+        assert not list(copy.glob("data/metadata.*"))
+    assert "Restored" in run_command("restore", copy_path, "--yes").stdout
+    with Pipeline(copy_path, worker_count=1) as pipeline:
+        assert insert_order(url, pipeline, 6)[1] > generation
+
+
+@pytest.mark.parametrize("lost_directory", ["captures", "history"])
+def test_incomplete_objects_give_a_reload_or_a_refusal(tmp_path, create_database, lost_directory):
+    """Without its last segments, the log would reuse sequence numbers that the view has passed."""
+    url = create_database()
+    config_path = write_config(tmp_path, {"erp": url}, VIEWS)
+    with Pipeline(config_path, worker_count=1) as pipeline:
+        insert_order(url, pipeline, 3)
+        objects = open_storage(load_config(config_path)).objects
+        earlier_copies = {name: objects.get(name) for name in objects.list_names("records")}
+        insert_order(url, pipeline, 4)
+        version, generation = insert_order(url, pipeline, 5)
+        pipeline.kill()
+        delete_metadata(tmp_path)
+        objects.delete([*objects.list_names(lost_directory), *objects.list_names("records")])
+        for name, data in earlier_copies.items():
+            objects.put(name, data)
+        result = run_command("restore", config_path, "--yes")
+        if lost_directory == "history":
+            assert "has no copy of the records" in result.stdout
+            return
+        assert "load every view again" in result.stdout, result
+        pipeline.start()
+        new_version, new_generation = insert_order(url, pipeline, 6)
+        assert new_version > version and new_generation > generation
