@@ -1,5 +1,7 @@
 # A backup that lacked only the last commits took readers back
 
+> Superseded in part by [the restore from objects](../../decisions/storage/restore-from-objects.md).
+
 Supersedes in part: [the new era](restored-metadata-starts-a-new-era.md), [the detection during outages](restore-detection-during-outages-and-stops.md)
 
 **Problem.** The history's copy followed the commits by up to 0.25 s, and by a whole outage of the object store. If every node crashed and the metadata was restored from a

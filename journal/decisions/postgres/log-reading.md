@@ -1,5 +1,7 @@
 # Reading PostgreSQL's log: catch-up, egress and large transactions
 
+> Superseded in part by [the limits of a backlog](backlog-limits.md).
+
 ## Problem
 
 One WAL sender wrote each message separately, and over TLS delivered about 95,000 changes/s. After a 65 s outage at 40,000

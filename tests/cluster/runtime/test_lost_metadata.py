@@ -5,7 +5,7 @@ import pytest
 from crossfeed.config.loader import load_config
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError
 from crossfeed.monitoring.report import STATUS_KEY, decode_status
-from crossfeed.storage.history import NUMBERS_PER_ERA
+from crossfeed.storage.history import NUMBERS_PER_ERA, PREPARED_KEY
 from crossfeed.storage.object_store import MARKER_NAME
 from crossfeed.storage.pipeline_storage import list_pipeline_ids, open_pipeline_objects, open_storage
 from crossfeed.storage.records import PIPELINE_KEY
@@ -27,7 +27,8 @@ def test_nodes_store_no_records_and_exit_once_another_pipeline_exists(cluster):
     cluster.start_all_roles(VIEWS)
     cluster.wait_for_rows("ids", [(1,), (2,)])
     wait_until(has_compactor)  # A node that is still starting would exit at once.
-    cluster.metadata.commit_transaction({}, dict.fromkeys(cluster.metadata.get_prefix("")))
+    keys = {*cluster.metadata.get_prefix(""), PREPARED_KEY}  # That one exists only during a commit.
+    cluster.metadata.commit_transaction({}, dict.fromkeys(keys))
     wait_until(lambda: all(map(has_noticed_loss, (cluster.coordinator, cluster.nodes[-1]))))
     config = load_config(cluster.coordinator.data_directory / "crossfeed.toml")
     with pytest.raises(ConfigError, match="has the objects of pipeline"):

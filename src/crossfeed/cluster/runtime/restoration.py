@@ -73,7 +73,8 @@ def restore_export_records(objects: ObjectStore) -> dict[str, ExportRecord]:
 
 def find_missing_log(views: ViewSnapshot, captures: Mapping[ShardId, CaptureRecord]) -> ShardId | None:
     """Return a shard whose log ends before a view's cursor, as in a copy of the bucket that is not atomic."""
-    for cursor in (cursor for record in views.records.values() for cursor in record.latest.cursors):
+    records = [*views.records.values(), *views.mirror_records.values()]
+    for cursor in (cursor for record in records for cursor in record.latest.cursors):
         if (capture := captures.get(cursor.shard_id)) is None:
             return cursor.shard_id
         checkpoint = capture.checkpoint
