@@ -21,6 +21,7 @@ from crossfeed.cluster.transport.messages import (
     ViewReport,
 )
 from crossfeed.cluster.transport.network import Network, describe_bind_error
+from crossfeed.columnar.allocators import start_releasing_free_memory
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.serving.context import SnapshotConfirmation
 from crossfeed.serving.node_state import NodeField
@@ -161,6 +162,7 @@ async def run_query_node(node: Node, fork_server: ForkServer, shard_count: int) 
 def _open_store(
     node: Node, fork_server: ForkServer, locked_name: str, **reader_options: bool
 ) -> tuple[ReaderPool, ViewStore]:
+    start_releasing_free_memory()  # A load would leave gigabytes in the allocators.
     config, pipeline_id = node.config.gateway, node.storage.pipeline_id
     cache_directory = node.config.local_directory / "cache" / locked_name
     remove_other_directories(cache_directory, [checkpoint_name := f"checkpoints-{pipeline_id}"])

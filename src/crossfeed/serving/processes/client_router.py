@@ -83,7 +83,7 @@ class ClientRouter:
     async def _send_client(self, key: bytes, client: socket.socket) -> None:
         client.setblocking(True)
         while True:
-            reader = await self._pool.acquire_reader()
+            reader = await self._pool.acquire_reader(is_lasting=True)
             try:
                 socket.send_fds(reader.client_sink, [key], [client.fileno()])
             except OSError:  # The reader is busy with earlier clients, or has just ended.

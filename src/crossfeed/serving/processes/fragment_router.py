@@ -39,7 +39,7 @@ class FragmentRouter:
         self._fragments[fragment_id := next(self._fragment_ids)] = fragment = _Fragment(send_rows)
         try:
             for _ in range(_MAX_ATTEMPT_COUNT):
-                reader = await self._pool.acquire_reader()
+                reader = await self._pool.acquire_reader(is_lasting=False)
                 try:
                     return await self._send_fragment(reader, fragment_id, request, version)
                 except ChannelClosedError:

@@ -13,6 +13,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
+from crossfeed.cluster.runtime.node import wait_for_event
 from crossfeed.model.concurrency import count_cores
 from crossfeed.model.errors import TransientError
 from crossfeed.serving.node_state import NodeField, NodeState, ReaderField
@@ -31,7 +32,7 @@ _UNRESPONSIVE_CHECK_COUNT = 4
 _MAX_IDLE_SECONDS = 300.0
 _MAX_LOAD_BEFORE_WAITING = 2
 """Work waits for a reader that is starting only if each ready one has this much."""
-_RESTART_DELAY = 1.0
+_RESTART_DELAY, _MAX_START_WAIT_SECONDS = 1.0, 4.0
 _MEMORY_TOLERANCE_BYTES = 4 * 2**30
 _MAX_CALL_THREAD_COUNT = 8
 _logger = logging.getLogger(__name__)
@@ -120,27 +121,38 @@ class ReaderPool:
         problems = (reader.problem for reader in self._readers.values())
         return next(filter(None, problems), None if self._list_ready_readers() else self._start_problem)
 
-    async def acquire_reader(self) -> ReaderProcess:
-        """Return a ready reader, with 1 added to its `load`."""
+    async def acquire_reader(self, is_lasting: bool) -> ReaderProcess:
+        """Return a ready reader, with 1 added to its `load`.
+
+        A session cannot move later, so work that `is_lasting` waits a while for a reader that is starting.
+        """
+        deadline = time.monotonic() + _MAX_START_WAIT_SECONDS * is_lasting
         while True:
-            ready = min(self._list_ready_readers(), key=_get_load, default=None)
-            starting = [reader for reader in self._readers.values() if not reader.has_started.is_set()]
-            if all(reader.load for reader in (*filter(None, [ready]), *starting)):
-                starting += filter(None, [self._start_reader()])
-            reader = min(starting, key=_get_load, default=None)
-            if ready and (not reader or ready.load < max(reader.load + 1, _MAX_LOAD_BEFORE_WAITING)):
-                reader = ready
-            if reader is None:
+            if (reader := self._choose_reader(can_wait=time.monotonic() < deadline)) is None:
                 await asyncio.sleep(_CHECK_INTERVAL)
                 continue
             reader.load, reader.used_at = reader.load + 1, time.monotonic()
+            is_acquired = False
             try:
-                await reader.has_started.wait()
-            except asyncio.CancelledError:
-                reader.load -= 1
-                raise
-            if not reader.has_ended:
-                return reader
+                has_started = reader.has_started.is_set() or await wait_for_event(
+                    reader.has_started, _CHECK_INTERVAL
+                )
+                if is_acquired := has_started and not reader.has_ended:
+                    return reader
+            finally:
+                reader.load -= not is_acquired
+
+    def _choose_reader(self, can_wait: bool) -> ReaderProcess | None:
+        ready = min(self._list_ready_readers(), key=_get_load, default=None)
+        starting = [reader for reader in self._readers.values() if not reader.has_started.is_set()]
+        if all(reader.load for reader in (*filter(None, [ready]), *starting)):
+            starting += filter(None, [self._start_reader()])
+        reader = min(starting, key=_get_load, default=None)
+        if ready and not (
+            reader and can_wait and ready.load >= max(reader.load + 1, _MAX_LOAD_BEFORE_WAITING)
+        ):
+            return ready
+        return reader
 
     def _list_ready_readers(self) -> list[ReaderProcess]:
         return [item for item in self._readers.values() if item.has_started.is_set() and item.is_responsive]

@@ -16,6 +16,7 @@ from typing import Any
 
 from crossfeed.cluster.transport.messages import FragmentDone, FragmentRows, ReadHead
 from crossfeed.cluster.transport.network import Network
+from crossfeed.columnar.allocators import release_free_memory
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
 from crossfeed.serving.node_state import NodeField, NodeState, ReaderField
@@ -32,7 +33,7 @@ from crossfeed.serving.store.view_state import SnapshotScope
 from crossfeed.serving.wire.connections import KEY_LENGTH
 from crossfeed.serving.wire.server import SessionServer
 
-_REPORT_INTERVAL = 0.25
+_REPORT_INTERVAL, _RELEASE_INTERVAL = 0.25, 10.0
 _REPORTS_PER_USAGE, _RESTART_CHECK_INTERVAL = 8, 5.0
 
 
@@ -46,6 +47,13 @@ def run_reader(settings: ReaderSettings, index: int, *descriptors: int) -> None:
         await _Reader(settings, index, *descriptors).run()
 
     asyncio.new_event_loop().run_until_complete(run())  # `asyncio.run` would wait for blocked threads.
+
+
+async def _release_memory() -> None:
+    """Otherwise each reader would keep the memory of its largest query."""
+    while True:
+        await asyncio.sleep(_RELEASE_INTERVAL)
+        await asyncio.to_thread(release_free_memory)
 
 
 class _Reader:
@@ -89,7 +97,9 @@ class _Reader:
             self._connection.sendall(encode_message(messages.ReaderFailed(Failure.from_error(error))))
             return
         self._channel.notify(messages.ReaderReady(os.getpid()))
-        tasks = map(asyncio.ensure_future, [self._channel.run(), self._send_reports(), *services])
+        tasks = map(
+            asyncio.ensure_future, [self._channel.run(), self._send_reports(), _release_memory(), *services]
+        )
         finished, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
         finished.pop().result()
 

@@ -16,6 +16,9 @@ from crossfeed.testbed.runner.history import Usage
 MAINTENANCE_ROLES = ("capture", "worker", "compactor", "coordinator")
 """The roles that keep the view fresh. The gateway's work also depends on the queries that it gets."""
 
+_SHARING_PROCESS_NAMES = ("crossfeed-query", "postgres")
+"""They map the memory of a node's writer, or of their server."""
+
 
 class ResourceMonitor:
     """Samples the processes, so that the CPU time of one that exits is kept up to its last sample.
@@ -61,8 +64,10 @@ class ResourceMonitor:
                     with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
                         cpu_times = process.cpu_times()
                         self._cpu_seconds[role][process] = cpu_times.user + cpu_times.system
-                        memory = process.memory_info()  # A reader maps the memory of its node's writer.
-                        memory_bytes += memory.rss - memory.shared * (process.name() == "crossfeed-query")
+                        memory = process.memory_info()
+                        memory_bytes += memory.rss - memory.shared * (
+                            process.name() in _SHARING_PROCESS_NAMES
+                        )
                         if self._pinned_cpus and role in MAINTENANCE_ROLES:
                             pin_process(process, self._pinned_cpus)
                 self.memory_bytes[role] = memory_bytes
