@@ -25,6 +25,7 @@ from crossfeed.model.types import get_arrow_type
 from crossfeed.serving.shortcuts import Shortcuts
 from crossfeed.serving.store.segments import MAX_SEGMENT_ROW_COUNT
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
+from crossfeed.serving.warmup import compile_serving_kernels
 from crossfeed.testbed.freight.tables import ORDERS, RATES, SHIPMENTS, TIERS, FreightSize
 from crossfeed.testbed.mixes import MIXES
 from tests.serving.gateway import Gateway, build_status
@@ -163,7 +164,8 @@ def measure_mix(connection, view, mix, generator, query_count, query_rate, chang
     samples = []
     for index in range(query_count):
         for _ in range(
-            int((index + 1) * VERSIONS_PER_SECOND / query_rate) - int(index * VERSIONS_PER_SECOND / query_rate)
+            int((index + 1) * VERSIONS_PER_SECOND / query_rate)
+            - int(index * VERSIONS_PER_SECOND / query_rate)
         ):
             view.apply_changes(change_rate // VERSIONS_PER_SECOND)
         query = mix.generate_query(generator)
@@ -189,6 +191,7 @@ def main(
     size = build_size(rows)
     with tempfile.TemporaryDirectory() as directory, Gateway(Path(directory), threads=1) as gateway:
         gateway.context.shortcuts = Shortcuts(**dict.fromkeys(disable, False))
+        compile_serving_kernels(gateway.database)
         view = GeneratedView(gateway.database, size, FAIR_TYPES if mix == ["fair"] else RICH_TYPES, seed)
         with gateway.connect() as connection:
             for name in mix:

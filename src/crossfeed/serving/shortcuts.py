@@ -16,6 +16,9 @@ class Shortcuts:
         encodes_cells: Encodes the few rows of a lookup from the kernel's words, without Arrow.
         reuses_key_programs: Compiles a lookup by an integer key once for each version, and not for each key.
         caches_constants: Keeps the result of a select list of constants, such as `SELECT 1`.
+        maintains_results: Keeps the groups of large scans that recur, and updates them from the delta. See
+            journal/decisions/serving/maintained-results.md.
+        uses_rollups: Also keeps groups by day and by filtered columns, for scans with other literals.
     """
 
     pushes_down: bool = True
@@ -24,3 +27,5 @@ class Shortcuts:
     encodes_cells: bool = True
     reuses_key_programs: bool = True
     caches_constants: bool = True
+    maintains_results: bool = True
+    uses_rollups: bool = True

@@ -9,7 +9,10 @@ from crossfeed.model.exact.numerics import build_sort_keys, divide_numerics, rou
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import Dimension, StoredView
-from crossfeed.serving.scan import kernel, pruning
+from crossfeed.serving.maintained.groups import Groups, combine_groups
+from crossfeed.serving.maintained.multisets import Multisets
+from crossfeed.serving.scan import kernel, pruning, text_search
+from crossfeed.serving.scan.deltas import compute_delta
 from crossfeed.serving.scan.requests import Aggregate, Call
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.store.buffers import BufferPool
@@ -37,12 +40,18 @@ def compile_store_kernels(pool: BufferPool) -> StoredTable:
 
 def compile_serving_kernels(database: QueryDatabase) -> None:
     table, number = compile_store_kernels(database.buffer_pool), InputColumn(0, "number")
-    scan = Scan(database.scan_context, table.freeze_version(), [Call("{0} > {1}", (number, Call("0")), ">")])
-    scan.aggregate_rows([number], [Aggregate("count")])
+    version, measures = table.freeze_version(), [Aggregate("count"), Aggregate("value_counts", number)]
+    scan = Scan(database.scan_context, version, [Call("{0} > {1}", (number, Call("0")), ">")])
+    groups = Groups.from_table(scan.aggregate_rows([number], measures), measures)
+    multisets = combine_groups(measures, groups, groups).groups.columns[1]
+    assert isinstance(multisets, Multisets)
+    multisets.read_ranks(numbers[:0], numbers[:0])
+    compute_delta(version, version)
     numerics = pa.array(["1"], pa.large_string())
     build_sort_keys(round_numerics(divide_numerics(numerics, numerics), pa.array([0], pa.int32())))
     matrix, vector = np.empty((0, 3), np.int64), np.empty(0, np.int64)
     kernel.merge_states(matrix, matrix, vector, (0, 0, 0))
     pruning.probe_block_indexes(matrix, vector, np.empty(0, np.bool_))
     kernel.build_word_set(vector)
+    text_search.search_ranges((0, 4), 0, vector, vector, np.empty(0, np.uint8), (True, True, True), np.empty(0, np.uint8))
     kernel.add_bits(vector, vector)

@@ -39,8 +39,16 @@ _OPERATORS_BY_TYPE: dict[str, Operator] = {
     "CONJUNCTION_AND": "AND",
     "CONJUNCTION_OR": "OR",
 }
-_ARITHMETIC_OPERATORS: dict[str | None, Operator] = {"+": "+", "-": "-", "*": "*", "//": "//", "%": "%"}
+_ARITHMETIC_OPERATORS: dict[str | None, Operator] = {
+    "+": "+",
+    "-": "-",
+    "*": "*",
+    "/": "/",
+    "//": "//",
+    "%": "%",
+}
 _UNARY_OPERATORS: dict[str | None, Operator] = {
+    "floor": "floor",
     "isinf": "isinf",
     "signbit": "signbit",
     "isfinite": "isfinite",

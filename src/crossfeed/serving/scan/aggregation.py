@@ -27,8 +27,8 @@ from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.quantiles import Quantiles
 from crossfeed.serving.scan.requests import Aggregate, Value
 from crossfeed.serving.scan.sorted_values import count_distinct_words, list_distinct_words
-from crossfeed.serving.scan.summaries import summarize_bitmaps
-from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
+from crossfeed.serving.scan.summaries import summarize_bitmaps, summarize_words
+from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, encode_words
 
 _LARGE_STATE_COUNT = 2**23
 _LIMB_BITS = 31
@@ -48,7 +48,7 @@ def compute_groups(
 
     `filter_groups` gets all groups, in any number of parts and threads.
     """
-    key_operands = [_check_equality(plan.compiler.compile_value(key)) for key in keys]
+    key_operands = [_check_equality(plan.compiler.compile_key(key)) for key in keys]
     for argument in filter(None, (aggregate.argument for aggregate in aggregates)):
         plan.compiler.compile_value(argument)  # Threads then only read the compiler's cache.
 
@@ -90,6 +90,8 @@ def _add_aggregates(
             return lambda: pa.array(states.get_counts(counted))
         if function == "sum":
             return _add_sum(states, decode_once(coded))
+        if function == "value_counts":
+            return _add_value_counts(states, decode_once(coded))
         if coded not in quantiles:
             quantiles[coded] = Quantiles(states, decode_once(coded))
         return quantiles[coded].add_quantile(aggregate)
@@ -142,16 +144,39 @@ def _add_distinct_summary(states: GroupStates, operand: Operand) -> ResultReader
     first_high_part = (operand.minimum - 1) >> 6
     read_bitmaps = _add_bitmaps(states, operand, first_high_part << 6)
 
-    def summarize_words() -> pa.Array:
+    def read_summaries() -> pa.Array:
         if read_bitmaps:
             bitmaps = read_bitmaps().view(np.int64)
             cells = np.flatnonzero(bitmaps != 0)
             groups, offsets = np.divmod(cells, bitmaps.shape[1])
             return summarize_bitmaps(len(bitmaps), groups, offsets + first_high_part, bitmaps.take(cells))
-        groups, words = list_distinct_words(states, operand)
-        return summarize_bitmaps(len(states.numbers), groups, words >> 6, 1 << (words & 63))
+        groups, words, _ = list_distinct_words(states, operand)
+        return summarize_words(len(states.numbers), groups, words)
 
-    return summarize_words
+    return read_summaries
+
+
+def _add_value_counts(states: GroupStates, operand: Operand) -> ResultReader:
+    # The conversion keeps the order, and its input has fewer bits to sort.
+    source = operand.inputs[0] if operand.opcode == Opcode.TO_DOUBLE else operand
+    states.add_count(source)
+    states.needs_order = True
+
+    def read_lists() -> pa.Array:
+        groups, words, counts = list_distinct_words(states, source)
+        if source is not operand:
+            converted = encode_words(pa.array(words / operand.parameters[0]))
+            if converted is None or ((converted[1:] == converted[:-1]) != (words[1:] == words[:-1])).any():
+                raise UnsupportedError
+            words = converted
+        if counts.max(initial=0) >= 2**31:
+            raise UnsupportedError
+        cells = pa.StructArray.from_arrays([words, counts.astype(np.int32)], ["word", "count"])
+        return pa.LargeListArray.from_arrays(
+            np.searchsorted(groups, np.arange(len(states.numbers) + 1)), cells
+        )
+
+    return read_lists
 
 
 def _add_sum(states: GroupStates, operand: Operand) -> ResultReader:

@@ -29,6 +29,7 @@ from crossfeed.serving.scan.operands import (
 from crossfeed.serving.scan.operators import apply_operator
 from crossfeed.serving.scan.ranges import MIRRORED_OPERATORS, find_members, find_word_range, parse_words
 from crossfeed.serving.scan.requests import Call, Value
+from crossfeed.serving.scan.text_search import TextSearch
 from crossfeed.serving.store.segments import ColumnSegment, WordChunk
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, encode_words
@@ -36,6 +37,7 @@ from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, encode_words
 _BOOLEAN_OPERATORS = {"AND", "OR", "NOT", "IS NULL", *MIRRORED_OPERATORS}
 _KERNEL_ARGUMENT_COUNTS = {"IF": 3, "COALESCE": 2, "BETWEEN": 0}
 _SMALL_TABLE_LENGTH = 4096
+_MAX_SMALL_DOMAIN_SIZE = 2**16
 _MAX_TABLE_LENGTH = 2**21
 _BUCKET_ALIGNMENT = 1024
 _MAX_COMPARED_MEMBER_COUNT = 4
@@ -65,6 +67,7 @@ class Compiler:
         self._ranges = ranges
         self._max_table_length = min(max(row_count, _SMALL_TABLE_LENGTH), _MAX_TABLE_LENGTH)
         self._operands: dict[Value, Operand | None] = {}
+        self._keys: dict[Value, Operand] = {}
         self._slots: dict[int, Operand] = {}
 
     def find_operand(self, value: Value) -> Operand | None:
@@ -82,6 +85,18 @@ class Compiler:
         if (operand := self.find_operand(value)) is None:
             raise UnsupportedError
         return operand
+
+    def compile_key(self, value: Value) -> Operand:
+        """Like `compile_value`, with dictionary codes if the words are sparse, as those of `day * 86400`."""
+        if value not in self._keys:
+            self._keys[value] = operand = self.compile_value(value)
+            is_sparse = operand.domain_size > _SMALL_TABLE_LENGTH or operand.sql_type == "DOUBLE"
+            if isinstance(value, Call) and operand.dictionary is None and is_sparse:
+                with suppress(UnsupportedError, duckdb.Error):
+                    coded = self._tabulate_call(value, self._list_small_inputs(value))
+                    if coded.domain_size < operand.domain_size or operand.sql_type == "DOUBLE":
+                        self._keys[value] = coded
+        return self._keys[value]
 
     def compile_slot(self, dimension_index: int) -> Operand:
         if dimension_index not in self._slots:
@@ -156,15 +171,35 @@ class Compiler:
         if not is_coded:
             with suppress(UnsupportedError):
                 return self._tabulate_call(call, columns)
-        return self._tabulate_call(
-            call, [item for item in dict.fromkeys(call.arguments) if list_columns([item])]
-        )
+        with suppress(UnsupportedError):
+            return self._tabulate_call(
+                call, [item for item in dict.fromkeys(call.arguments) if list_columns([item])]
+            )
+        return self._tabulate_call(call, self._list_small_inputs(call))
+
+    def _list_small_inputs(self, call: Call) -> list[Value]:
+        """Return the outermost parts of `call` that have few words, if it reads columns only through them."""
+        inputs: dict[Value, None] = {}
+        pending, visited = list(call.arguments), set()
+        while pending:
+            if (value := pending.pop()) in visited or not list_columns([value]):
+                continue
+            visited.add(value)
+            if (operand := self.find_operand(value)) and operand.domain_size <= _MAX_SMALL_DOMAIN_SIZE:
+                inputs[value] = None
+            elif isinstance(value, Call):
+                pending += value.arguments
+            else:
+                raise UnsupportedError
+        return list(inputs)
 
     def _compile_operator(self, call: Call) -> Operand:
         if not call.operator:
             raise UnsupportedError
         if call.operator == "HOURLY":
             return self._tabulate_buckets(call)
+        if call.operator == "SEARCH":
+            return self._compile_search(call)
         if call.operator == "IS NULL":
             index = get_fact_index(self._version, call.arguments[0])
             if index is not None and not self.find_operand(call.arguments[0]):
@@ -185,7 +220,14 @@ class Compiler:
                 return Operand(Opcode.MEMBER, (operand,), table=(build_word_set(members[1]), 0))
         operands = [decode_operand(self.compile_value(argument)) for argument in call.arguments]
         sql_type = "BOOLEAN" if call.operator in _BOOLEAN_OPERATORS else self._evaluator.get_type(call)
-        return apply_operator(call.operator, operands, sql_type)
+        return apply_operator(call.operator, operands, sql_type, call.texts)
+
+    def _compile_search(self, call: Call) -> Operand:
+        if (index := get_fact_index(self._version, call.arguments[0])) is None:
+            raise UnsupportedError
+        (needle, pattern, function), encoding = call.texts, self._version.fact.encodings[index]
+        search = TextSearch(index, encoding, needle.encode(), bool(function), pattern[0] == "x", pattern[-1] == "x")
+        return Operand(Opcode.LOAD, search=search)
 
     def _tabulate_call(self, call: Call, inputs: Sequence[Value]) -> Operand:
         operands = [self.compile_value(value) for value in inputs]

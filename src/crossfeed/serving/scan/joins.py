@@ -14,12 +14,11 @@ from dataclasses import dataclass, field
 import duckdb
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from crossfeed.serving.planning.plan import JoinedRows, JoinRequest, KeyMatch
 from crossfeed.serving.scan.compiler import get_fact_index
-from crossfeed.serving.scan.kernel import Opcode, add_bits, build_word_set
-from crossfeed.serving.scan.operands import Operand, UnsupportedError, decode_operand, get_exact_limits
+from crossfeed.serving.scan.membership import build_member_test
+from crossfeed.serving.scan.operands import UnsupportedError, get_exact_limits
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Filter
 from crossfeed.serving.scan.requests import Value
@@ -32,8 +31,6 @@ _MIN_REDUCED_ROW_COUNT = 30_000
 _MAX_KEPT_SHARE = 0.7
 _MAX_KEY_BYTES = 64 << 20
 _MAX_INDEXED_KEY_COUNT = 2**14
-_MAX_HASHED_KEY_COUNT = 2**17
-_SMALL_BITMAP_BYTES = 256 << 10
 # Costs, in units of a row that the kernel filters out.
 _PASS_COST = 200_000
 _EMITTED_ROW_COST = 4
@@ -174,10 +171,11 @@ def _restrict_scan(scan: ViewScan, key: Value, values: ColumnValues) -> bool:
     plan, key = scan.plan, scan.binder.bind_value(key)
     if isinstance(values, np.ndarray) and len(values) <= _MAX_INDEXED_KEY_COUNT:
         values = np.unique(values)
+    plan.is_reduced = True
     _select_blocks(plan, key, values)
     filters = plan.filters
     with suppress(UnsupportedError):
-        plan.filters = [*filters, Filter(_build_member_test(plan.compiler.compile_value(key), values))]
+        plan.filters = [*filters, Filter(build_member_test(plan.compiler.compile_value(key), values))]
     row_count = estimate_row_count(plan)
     if row_count >= _MAX_KEPT_SHARE * scan.row_count:
         plan.filters = filters
@@ -197,20 +195,3 @@ def _select_blocks(plan: ScanPlan, key: Value, values: ColumnValues) -> None:
             if operand and operand.dictionary is None and isinstance(values, np.ndarray):
                 item.selection = item.selection.select_range(index, values.min(), values.max())
             item.selection = item.selection.select_values(plan.version.fact, index, values)
-
-
-def _build_member_test(operand: Operand, values: ColumnValues) -> Operand:
-    """Return an operand that is true where `operand` is one of `values`. Raises UnsupportedError."""
-    if isinstance(values, np.ndarray):
-        operand = decode_operand(operand)
-    elif operand.dictionary is None:
-        raise UnsupportedError
-    else:
-        values = np.flatnonzero(pc.is_in(operand.dictionary, values).to_numpy(zero_copy_only=False))
-    low, high = (int(values.min()), int(values.max())) if len(values) else (0, 0)
-    if (high - low) // 8 < min(max(512 * len(values), _SMALL_BITMAP_BYTES), _MAX_KEY_BYTES):
-        add_bits(bitmap := np.zeros((high - low + 1) // 64 + 1, np.int64), values - (low - 1))
-        return Operand(Opcode.TEST_BIT, (operand,), (0, low - 1), table=(bitmap, 0))
-    if len(values) > _MAX_HASHED_KEY_COUNT:
-        raise UnsupportedError
-    return Operand(Opcode.MEMBER, (operand,), table=(build_word_set(values), 0))

@@ -26,6 +26,8 @@ from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
 
 BUCKET_MICROSECONDS = 15 * 60 * 10**6
 SCRATCH_REGISTER_COUNT = 3
+HIGH_LIMB_EXPONENT, LOW_LIMB_EXPONENT = 10, 72
+ROUNDING_MODES = ("trunc", "floor", "ceil", "round")
 _BYTES_BY_BITS = (1 - np.unpackbits(np.arange(256, dtype=np.uint8), bitorder="little")).view(np.int64)
 _SET_BIT_INDEXES = np.argsort(_BYTES_BY_BITS.view(np.uint8).reshape(256, 8), kind="stable")
 _POSITION_WORDS_BY_BITS = _SET_BIT_INDEXES.astype(np.uint16).view(np.int64)
@@ -33,6 +35,7 @@ _POSITION_WORD_STEP = 0x0008000800080008
 _COUNTS_BY_BITS = np.bitwise_count(np.arange(256))
 _BYTES_TO_BITS_FACTOR = 0x0102040810204080  # Moves the low bit of each byte to the highest byte.
 _MAX_COMPACTED_SHARE = 0.6
+_MAX_SPARSE_ROW_COUNT = BLOCK_ROW_COUNT // 4
 _MAX_CACHED_STATE_BYTES = 1 << 20
 
 
@@ -54,11 +57,15 @@ class Opcode(IntEnum):
     ADD = auto()  # a * p + b * q.
     MULTIPLY = auto()
     QUOTIENT = auto()  # The part at place q of a / b, whose scales are the bytes of p. NULL if b is 0.
+    DIVIDE = auto()  # a / b for b > 0, rounded by the function ROUNDING_MODES[p]. The result is below 2**50.
     SHIFT = auto()  # a >> p.
     CLAMP = auto()  # The word in p..q that is nearest to a.
     TO_DOUBLE = auto()  # a / p.
     ADD_DOUBLES = auto()  # a + b * q.
     MULTIPLY_DOUBLES = auto()
+    DIVIDE_DOUBLES = auto()
+    FLOOR = auto()  # Of a double that is not negative, as an integer, minus p.
+    LIMB = auto()  # The double a in units of 2**-p, less any higher limb. NULL if two limbs cannot hold a.
     LESS = auto()
     EQUAL = auto()
     IN_RANGE = auto()  # p <= a <= q.
@@ -97,6 +104,11 @@ def _or_atomically(typing_context: Any, pointer: Any, word: Any) -> Any:
     return types.void(pointer, types.int64), generate
 
 
+@intrinsic
+def count_bits(typing_context: Any, word: Any) -> Any:
+    return types.int64(types.int64), lambda context, builder, signature, arguments: builder.ctpop(*arguments)
+
+
 @numba.njit(inline="always")
 def _to_double(word: int) -> float:
     return np.int64(word ^ ((word >> 63) & MAX_WORD)).view(np.float64)
@@ -121,6 +133,57 @@ def _fill_if_constant(zone: Any, table: Any, null_bucket: int, out: Any, count: 
     for row in range(count):
         out[row] = word
     return differences == 0
+
+
+@numba.njit(error_model="numpy")
+def _divide(opcode: int, out: Any, a: Any, b: Any, p: int, count: int) -> None:
+    if opcode == Opcode.DIVIDE:
+        for row in range(count):
+            # Integer division has no vector instruction. The estimate is off by one at most.
+            dividend, divisor = abs(a[row]) & MAX_WORD, max(b[row], 1)
+            quotient = np.int64(min(dividend / divisor, 2.0**60))
+            remainder = dividend - quotient * divisor
+            error = np.int64(remainder >= divisor) - np.int64(remainder < 0)
+            quotient, remainder = quotient + error, remainder - error * divisor
+            is_negative = a[row] < 0
+            is_directed = (p == 1) & is_negative | (p == 2) & ~is_negative
+            quotient += is_directed & (remainder > 0) | (p == 3) & (remainder >= divisor - remainder)
+            out[row] = (
+                NULL_WORD if min(a[row], b[row]) == NULL_WORD else -quotient if is_negative else quotient
+            )
+    elif opcode == Opcode.DIVIDE_DOUBLES:
+        for row in range(count):
+            word = _to_word(_to_double(a[row]) / _to_double(b[row]))
+            out[row] = NULL_WORD if min(a[row], b[row]) == NULL_WORD else word
+    elif opcode == Opcode.FLOOR:
+        for row in range(count):
+            value = _to_double(a[row])
+            out[row] = np.int64(value) - p if abs(value) < 2.0**62 else NULL_WORD
+    else:
+        for row in range(count):
+            value = _to_double(a[row]) * 2.0**HIGH_LIMB_EXPONENT
+            low = (value - np.trunc(value)) * 2.0 ** (LOW_LIMB_EXPONENT - HIGH_LIMB_EXPONENT)
+            is_exact = (abs(value) < 2.0**62) & (low == np.trunc(low))
+            out[row] = np.int64(value if p == HIGH_LIMB_EXPONENT else low) if is_exact else NULL_WORD
+
+
+@numba.njit
+def _list_live_rows(page: Any, positions: Any, mask: Any, count: int) -> int:
+    """If few of `count` rows are live in `page`, select those and return their number. Else return -1."""
+    live_count = 0
+    for index in range(PAGE_SIZE // 8):
+        live_count += count_bits(~page[index])
+    if live_count > _MAX_SPARSE_ROW_COUNT:
+        return -1
+    live_count = 0
+    for index in range(PAGE_SIZE // 8):
+        bits = ~page[index]
+        while bits:
+            row = 64 * index + trailing_zeros(bits)
+            positions[live_count], mask[live_count] = row, 1
+            live_count += row < count
+            bits &= bits - 1
+    return live_count
 
 
 @numba.njit
@@ -159,6 +222,8 @@ def _compute(opcode: int, out: Any, a: Any, b: Any, c: Any, p: int, q: int, coun
         for row in range(count):
             word = _to_word(_to_double(a[row]) * _to_double(b[row]))
             out[row] = NULL_WORD if min(a[row], b[row]) == NULL_WORD else word
+    elif opcode in (Opcode.DIVIDE, Opcode.DIVIDE_DOUBLES, Opcode.FLOOR, Opcode.LIMB):
+        _divide(opcode, out, a, b, p, count)
     elif opcode == Opcode.LESS:
         for row in range(count):
             out[row] = NULL_WORD if min(a[row], b[row]) == NULL_WORD else np.int64(a[row] < b[row])
@@ -447,10 +512,15 @@ def run_program(
             segment += 1
         start = block % BLOCKS_PER_SEGMENT * BLOCK_ROW_COUNT
         count, is_dense = min(segments[segment, 1] - start, BLOCK_ROW_COUNT), True
-        page = as_pointer(get_address(pages) + page_table[block] * PAGE_SIZE, np.uint8)
-        for index in range(PAGE_SIZE):
-            mask_words[index] = _BYTES_BY_BITS[page[index]]
+        page_address = get_address(pages) + page_table[block] * PAGE_SIZE
         has_masked_rows, has_one_group, next_index = page_table[block] != 0, False, 0
+        page, live_count = as_pointer(page_address, np.uint8), -1
+        if has_masked_rows:
+            live_count = _list_live_rows(as_pointer(page_address, np.int64), positions, mask, count)
+        if live_count >= 0:
+            count, is_dense, has_masked_rows = live_count, False, False
+        for index in range(PAGE_SIZE if is_dense else 0):
+            mask_words[index] = _BYTES_BY_BITS[page[index]]
         is_sequential = blocks[min(counters[Counter.NEXT_BLOCK.value], len(blocks) - 1)] == block + 1
         while next_index < len(program) and count:
             instruction = as_pointer(get_address(program) + next_index * program.strides[0], np.int64)

@@ -3,6 +3,7 @@
 import re
 from fractions import Fraction
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
@@ -20,6 +21,13 @@ from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.scan.values import ViewBinder
 
 _FRACTION = re.compile(r"(?:CAST\(')?(0?\.\d+|[01](?:\.0*)?)(?:' AS DOUBLE\))?")
+# What to subtract from the count, and whether to take the root.
+_VARIANCE_FORMS = {
+    **{"variance": (1, False), "var_samp": (1, False), "var_pop": (0, False)},
+    **{"stddev": (1, True), "stddev_samp": (1, True), "stddev_pop": (0, True)},
+}
+_MIN_SPREAD_SHARE = 1e-3
+_MIN_SQUARE_SUM = 1e-200
 
 
 class AggregateLowering:
@@ -27,13 +35,14 @@ class AggregateLowering:
 
     def __init__(self, scan: Scan, binder: ViewBinder, first_index: int, returns_summaries: bool) -> None:
         self._returns_summaries = returns_summaries
-        self.aggregates: dict[Aggregate, Value] = {}
+        self.aggregates: dict[Aggregate, InputColumn] = {}
         self._guards: list[Aggregate] = []
+        self._variances: list[tuple[str, list[InputColumn]]] = []
         self._scan = scan
         self._binder = binder
         self._first_index = first_index
 
-    def add_aggregate(self, aggregate: Aggregate) -> Value:
+    def add_aggregate(self, aggregate: Aggregate) -> InputColumn:
         if self._returns_summaries and aggregate.function in (
             "count_distinct",
             "quantile_cont",
@@ -48,7 +57,7 @@ class AggregateLowering:
         """Return the result of `call`, in its type. Raises UnsupportedError."""
         if call.order or call.exports_state or (call.is_distinct and call.name != "count"):
             raise UnsupportedError
-        call = replace(call, arguments=tuple(map(self._remove_guards, call.arguments)))
+        call = replace(call, arguments=tuple(map(self.remove_guards, call.arguments)))
         if call.name in ("count", "count_star") and not call.is_distinct:
             return self._count_rows(call)
         match call.arguments:
@@ -82,19 +91,29 @@ class AggregateLowering:
                 total = self.add_aggregate(Aggregate("sum", argument))
                 count = self.add_aggregate(Aggregate("count", argument))
                 return Call("({0} / {1})", (build_cast(total, "DOUBLE"), count), "/")
+            case name if name in _VARIANCE_FORMS and sql_type == "DOUBLE":
+                square = Call("({0} * {1})", (argument, argument), "*", sql_type="DOUBLE")
+                sums = (Aggregate("count", argument), Aggregate("sum", argument), Aggregate("sum", square))
+                self._variances.append((name, list(map(self.add_aggregate, sums))))
+                return InputColumn(0, f"variance{len(self._variances) - 1}")
             case "median":
                 lower = self.add_aggregate(Aggregate("quantile_lower", argument))
                 upper = self.add_aggregate(Aggregate("quantile_upper", argument))
                 return Call("list_aggregate([{0}, {1}], 'median')", (lower, upper))
         raise UnsupportedError
 
-    def check_guards(self, groups: pa.Table) -> None:
-        """Raise UnsupportedError if a row has an error, which makes the kernel's `groups` invalid."""
+    def finish_groups(self, groups: pa.Table) -> pa.Table:
+        """Add the derived columns. Raises UnsupportedError if a row has an error, which DuckDB must report."""
         indexes = (self._first_index + list(self.aggregates).index(guard) for guard in self._guards)
         if any(pc.any(groups.column(index)).as_py() for index in indexes):
             raise UnsupportedError
+        for index, (name, columns) in enumerate(self._variances):
+            sums = (groups[column.name].fill_null(0).to_numpy() for column in columns)
+            groups = groups.append_column(f"variance{index}", _compute_variances(name, *sums))
+        return groups
 
-    def _remove_guards(self, value: Value) -> Value:
+    def remove_guards(self, value: Value) -> Value:
+        """Return a value that equals `value` unless `finish_groups` raises."""
         unguarded, conditions = split_guards(value)
         if not conditions or self._scan.has_flat_operand(self._binder.bind_value(value)):
             return value
@@ -140,3 +159,17 @@ def parse_quantile(call: AggregateCall) -> Aggregate:
 
 def _apply_filter(value: Value, condition: Value | None, sql_type: str) -> Value:
     return build_choice(condition, value, Call(f"CAST(NULL AS {sql_type})")) if condition else value
+
+
+def _compute_variances(name: str, counts: np.ndarray, sums: np.ndarray, squares: np.ndarray) -> pa.Array:
+    """Raises UnsupportedError if the subtraction cancels over three digits of a group. DuckDB's method does not."""
+    correction, is_root = _VARIANCE_FORMS[name]
+    with np.errstate(all="ignore"):
+        spreads = np.where(counts > 1, squares - sums * (sums / counts), 0)
+        is_precise = (
+            (spreads >= _MIN_SPREAD_SHARE * squares) & (squares > _MIN_SQUARE_SUM) & np.isfinite(squares)
+        )
+        if not (is_precise | (counts <= 1)).all():
+            raise UnsupportedError
+        variances = spreads / (counts - correction)
+        return pa.array(np.sqrt(variances) if is_root else variances, mask=counts <= correction)

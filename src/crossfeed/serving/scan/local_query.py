@@ -10,6 +10,7 @@ import pyarrow as pa
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.types import get_carried_type
 from crossfeed.serving.errors import SqlError, translate_query_errors
+from crossfeed.serving.maintained.results import MaintainedScan
 from crossfeed.serving.planning.plan import JoinedRows, JoinRequest, ScanRequest, format_value
 from crossfeed.serving.planning.runner import PlanRunner
 from crossfeed.serving.scan.joins import JoinReducer
@@ -19,6 +20,7 @@ from crossfeed.serving.scan.plan import ScanContext
 from crossfeed.serving.scan.requests import Aggregate, Call, TopRows, Value
 from crossfeed.serving.scan.rows import RowStream
 from crossfeed.serving.scan.view_scan import ViewScan
+from crossfeed.serving.shortcuts import Shortcuts
 from crossfeed.serving.sql.functions import FunctionClasses
 from crossfeed.serving.store.stored_table import TableVersion
 
@@ -37,6 +39,8 @@ class LocalQuery(PlanRunner):
     """
 
     returns_summaries = False
+    shortcuts = Shortcuts()
+    _method = "aggregated by the kernel"
 
     def __init__(
         self,
@@ -83,7 +87,7 @@ class LocalQuery(PlanRunner):
             raise SqlError(NOT_SUMMARIZED_STATE, "the kernel cannot compute the fragment")
         if not sql and request.kind == "partial groups":
             return None
-        method = "aggregated by the kernel" if sql else "read as a stream"
+        method = self._method if sql else "read as a stream"
         if self.explains:
             self.explanations.append(
                 f"at most {scan.max_row_count} rows {method}: {request.format_select(request.view_name)}"
@@ -91,8 +95,8 @@ class LocalQuery(PlanRunner):
         return sql or self._read_rows(msgspec.structs.replace(request, conditions=scan.residuals), scan)
 
     def _aggregate_rows(self, request: ScanRequest, scan: ViewScan) -> str | None:
-        keys = list(map(scan.binder.bind_value, request.values))
-        lowering = AggregateLowering(scan, scan.binder, len(keys), self.returns_summaries)
+        lowering = AggregateLowering(scan, scan.binder, len(request.values), self.returns_summaries)
+        keys = [scan.binder.bind_value(lowering.remove_guards(value)) for value in request.values]
         try:
             outputs = [_restore_type(index, scan.get_compiled_type(key)) for index, key in enumerate(keys)]
             outputs += map(lowering.lower_call, request.aggregates)
@@ -109,12 +113,17 @@ class LocalQuery(PlanRunner):
         sql = f"SELECT {outputs_sql} FROM {self._get_next_table_name()} scanned{condition}"
 
         def filter_groups(groups: pa.Table) -> pa.Table:
-            lowering.check_guards(groups)
-            return self._drop_trailing_groups(sql, groups)
+            return self._drop_trailing_groups(sql, lowering.finish_groups(groups))
 
-        if (groups := scan.aggregate_rows(keys, list(lowering.aggregates), filter_groups)) is None:
+        aggregates = list(lowering.aggregates)
+        if self.shortcuts.maintains_results:
+            maintained = MaintainedScan(scan, keys, aggregates, self.shortcuts.uses_rollups)
+            groups, self._method = maintained.aggregate_rows(filter_groups), maintained.method
+        else:
+            groups = scan.aggregate_rows(keys, aggregates, filter_groups)
+        if groups is None:
             return None
-        groups = groups if groups.column(0).num_chunks == 1 else filter_groups(groups)
+        groups = groups if groups.column(0).num_chunks == 1 else self._drop_trailing_groups(sql, groups)
         self._register_table(groups)
         if not condition:
             self._direct_results[sql] = (groups, outputs)

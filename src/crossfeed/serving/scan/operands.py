@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from crossfeed.model.types import get_arrow_type
 from crossfeed.serving.scan.kernel import Opcode
+from crossfeed.serving.scan.text_search import TextSearch
 from crossfeed.serving.store.segments import Encoding
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, Words, decode_words, encode_words
 
@@ -34,6 +35,7 @@ class Operand:
         minimum: With `maximum`, bounds the words that are not NULL, in the rows that the scan returns.
         table: For `GATHER`, the packed words and their base.
         dimension_index: Marks a dimension's slot, which a program replaces by the entry of one match.
+        search: For `LOAD`, what computes the column instead.
     """
 
     opcode: Opcode
@@ -46,6 +48,7 @@ class Operand:
     dictionary: pa.Array | None = None
     table: tuple[np.ndarray, int] | None = None
     dimension_index: int | None = None
+    search: TextSearch | None = None
 
     @property
     def domain_size(self) -> int:

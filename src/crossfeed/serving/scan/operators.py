@@ -1,18 +1,34 @@
 """The operators that the kernel implements itself. Each raises UnsupportedError unless it equals DuckDB's."""
 
+import functools
 import itertools
 import math
+from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
+import pyarrow as pa
 
 from crossfeed.model.exact.quotients import MAX_OPERAND, PART_DIGIT_COUNT, SCALE_PLACE
-from crossfeed.serving.scan.kernel import Opcode
+from crossfeed.serving.scan.kernel import HIGH_LIMB_EXPONENT, LOW_LIMB_EXPONENT, ROUNDING_MODES, Opcode
 from crossfeed.serving.scan.operands import Operand, UnsupportedError, build_constant, get_exact_limits
+from crossfeed.serving.scan.requests import Call, Value
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
 
 _MAX_EXACT_DOUBLE = 2**53 - 1
 _MAX_SUMMAND = 1e140
+_MAX_QUOTIENT = 2**50
+# PostgreSQL's quotient has 16 digits after its first. With a smaller dividend, that is nearer to the true
+# quotient than the true quotient is to a boundary of the rounding, unless it is one.
+_MAX_ROUNDED_DIVIDEND = 10**16 - 1
+_MAX_FLOOR_COUNT = 2**16
+_DOUBLE_OPERATIONS: dict[str, tuple[Opcode, Callable[[float, float], float]]] = {
+    "+": (Opcode.ADD_DOUBLES, float.__add__),
+    "-": (Opcode.ADD_DOUBLES, float.__sub__),
+    "*": (Opcode.MULTIPLY_DOUBLES, float.__mul__),
+    "/": (Opcode.DIVIDE_DOUBLES, float.__truediv__),
+}
+_INTEGER_TYPES = {"TINYINT", "SMALLINT", "INTEGER", "BIGINT"}
 _INFINITY_WORDS = {
     "DOUBLE": int(np.float64("inf").view(np.int64)),
     "DATE": 2**31 - 1,
@@ -21,8 +37,21 @@ _INFINITY_WORDS = {
 }
 
 
-def apply_operator(operator: str, operands: list[Operand], sql_type: str) -> Operand:
-    """`operands` have no dictionaries, and `sql_type` is the type that DuckDB gives the result."""
+def build_limb(value: Value, exponent: int) -> Call:
+    """Return `Opcode.LIMB` of the float `value`, for `HIGH_LIMB_EXPONENT` or `LOW_LIMB_EXPONENT`."""
+    scaled = f"(CAST({{0}} AS DOUBLE) * pow(2, {HIGH_LIMB_EXPONENT}))"
+    low = f"(({scaled} - trunc({scaled})) * pow(2, {LOW_LIMB_EXPONENT - HIGH_LIMB_EXPONENT}))"
+    limb = f"trunc({scaled})" if exponent == HIGH_LIMB_EXPONENT else low
+    template = (
+        f"CASE WHEN abs({scaled}) < pow(2, 62) AND {low} = trunc({low}) THEN CAST({limb} AS BIGINT) END"
+    )
+    return Call(template, (value,), "LIMB", sql_type="BIGINT", texts=(str(exponent),))
+
+
+def apply_operator(
+    operator: str, operands: list[Operand], sql_type: str, texts: tuple[str, ...] = ()
+) -> Operand:
+    """`operands` have no dictionaries. `sql_type` is the type that DuckDB gives the result. See `Call`."""
     match operator, operands:
         case "CAST", [value]:
             return _convert_operand(value, sql_type)
@@ -42,6 +71,23 @@ def apply_operator(operator: str, operands: list[Operand], sql_type: str) -> Ope
             return _compute_quotient_part(dividend, divisor, place)
         case "//" | "%", [value, divisor] if sql_type == "BIGINT" and _is_below_divisor(value, divisor):
             return apply_operator("*", [value, build_constant(int(operator == "%"))], sql_type)
+        case "//" | "%", [value, divisor] if {sql_type, value.sql_type, divisor.sql_type} <= _INTEGER_TYPES:
+            quotient = _check_bounds(_divide_words(value, divisor, "trunc", sql_type))
+            if operator == "//":
+                return quotient
+            product = Operand(Opcode.MULTIPLY, (quotient, divisor))
+            low, high = max(value.minimum, 1 - divisor.maximum), min(value.maximum, divisor.maximum - 1)
+            bounds = min(low, 0), max(high, 0)
+            return Operand(Opcode.ADD, (value, product), (1, -1), sql_type, *bounds, quotient.is_nullable)
+        case "ROUNDED_QUOTIENT", [dividend, divisor]:
+            return _round_quotient(dividend, divisor, texts[0], sql_type)
+        case "floor", [value] if sql_type == value.sql_type == "DOUBLE":
+            return _round_double_down(value)
+        case "LIMB", [value]:
+            magnitude = 2**62
+            if int(texts[0]) == HIGH_LIMB_EXPONENT and _get_magnitude(value) < 2 ** (62 - HIGH_LIMB_EXPONENT):
+                magnitude = int(_get_magnitude(value) * 2**HIGH_LIMB_EXPONENT)
+            return Operand(Opcode.LIMB, (value,), (int(texts[0]), 0), sql_type, -magnitude, magnitude)
         case "NOT", [value]:
             return Operand(Opcode.IN_RANGE, (_convert_operand(value, "BOOLEAN"),), (0, 0))
         case "AND" | "OR", _:
@@ -52,7 +98,7 @@ def apply_operator(operator: str, operands: list[Operand], sql_type: str) -> Ope
         case "COALESCE", [first, second]:
             chosen = _choose_branch(Operand(Opcode.IS_NULL, (first,)), [second, first], sql_type)
             return replace(chosen, is_nullable=first.is_nullable and second.is_nullable)
-        case "+" | "-" | "*", [left, right]:
+        case "+" | "-" | "*" | "/", [left, right] if operator != "/" or sql_type == "DOUBLE":
             result = _compute_arithmetic(operator, left, right, sql_type)
             return replace(result, is_nullable=left.is_nullable or right.is_nullable)
         case "=" | "<" | ">", [left, right]:
@@ -91,12 +137,19 @@ def _check_bounds(operand: Operand) -> Operand:
     return operand
 
 
-def _bound_doubles(magnitude: float) -> tuple[int, int]:
-    """Return the words of `-magnitude` and `magnitude`. Arithmetic that could give a NaN is DuckDB's."""
-    if not math.isfinite(magnitude):
+def _get_interval(operand: Operand) -> list[float]:
+    """Return the bounds of a `DOUBLE` as values."""
+    words = np.array([operand.minimum, operand.maximum])
+    return (words ^ ((words >> 63) & MAX_WORD)).view(np.float64).tolist()
+
+
+def _bound_doubles(values: list[float]) -> tuple[int, int]:
+    """Return the least and the greatest word of `values`. Arithmetic that could give a NaN is DuckDB's."""
+    if not all(map(math.isfinite, values)):
         raise UnsupportedError
-    word = int(np.float64(magnitude).view(np.int64))
-    return ~word, word
+    bits = np.array(values, np.float64).view(np.int64)
+    words = (bits ^ ((bits >> 63) & MAX_WORD)).tolist()
+    return min(words), max(words)
 
 
 def _get_factor(operand: Operand, sql_type: str) -> int:
@@ -123,7 +176,7 @@ def _convert_operand(operand: Operand, sql_type: str) -> Operand:
         scale = _get_scale(operand.sql_type)
         if max(-operand.minimum, operand.maximum) > _MAX_EXACT_DOUBLE or scale > 18:
             raise UnsupportedError
-        bounds = _bound_doubles(_MAX_EXACT_DOUBLE)
+        bounds = _bound_doubles([operand.minimum / 10**scale, operand.maximum / 10**scale])
         converted = Operand(Opcode.TO_DOUBLE, (operand,), (10**scale, 0), sql_type, *bounds)
     elif operand.sql_type == "BOOLEAN":
         converted = _convert_operand(replace(operand, sql_type="TINYINT"), sql_type)
@@ -144,12 +197,14 @@ def _choose_branch(condition: Operand, branches: list[Operand], sql_type: str) -
 def _compute_arithmetic(operator: str, left: Operand, right: Operand, sql_type: str) -> Operand:
     sign = -1 if operator == "-" else 1
     if sql_type == "DOUBLE":
-        opcode = Opcode.MULTIPLY_DOUBLES if operator == "*" else Opcode.ADD_DOUBLES
+        opcode, compute_result = _DOUBLE_OPERATIONS[operator]
         inputs = _convert_operand(left, sql_type), _convert_operand(right, sql_type)
-        x, y = map(_get_magnitude, inputs)
-        return Operand(
-            opcode, inputs, (1, sign), sql_type, *_bound_doubles(x * y if operator == "*" else x + y)
-        )
+        left_bounds, right_bounds = map(_get_interval, inputs)
+        if operator == "/" and not right_bounds[0] * right_bounds[1] > 0:
+            raise UnsupportedError
+        _bound_doubles(left_bounds + right_bounds)
+        results = list(itertools.starmap(compute_result, itertools.product(left_bounds, right_bounds)))
+        return Operand(opcode, inputs, (1, sign), sql_type, *_bound_doubles(results))
     if operator != "*":
         return _add_scaled(left, right, sign * _get_factor(right, sql_type), sql_type)
     if _get_scale(sql_type) != _get_scale(left.sql_type) + _get_scale(right.sql_type):
@@ -159,6 +214,50 @@ def _compute_arithmetic(operator: str, left: Operand, right: Operand, sql_type: 
     return _check_bounds(
         Operand(Opcode.MULTIPLY, (left, right), (0, 0), sql_type, min(products), max(products))
     )
+
+
+def _divide_words(dividend: Operand, divisor: Operand, mode: str, sql_type: str) -> Operand:
+    magnitude = max(-dividend.minimum, dividend.maximum)
+    if (
+        divisor.minimum < 1
+        or max(magnitude, divisor.maximum) >= 2**61
+        or magnitude // divisor.minimum >= _MAX_QUOTIENT
+    ):
+        raise UnsupportedError
+    corners = list(
+        itertools.product((dividend.minimum, dividend.maximum), (divisor.minimum, divisor.maximum))
+    )
+    bounds = min(x // y for x, y in corners), max(-(-x // y) for x, y in corners)
+    parameters, is_nullable = (ROUNDING_MODES.index(mode), 0), dividend.is_nullable or divisor.is_nullable
+    return Operand(Opcode.DIVIDE, (dividend, divisor), parameters, sql_type, *bounds, is_nullable)
+
+
+def _round_quotient(dividend: Operand, divisor: Operand, mode: str, sql_type: str) -> Operand:
+    exponent = _get_scale(sql_type) + _get_scale(divisor.sql_type) - _get_scale(dividend.sql_type)
+    dividend, divisor = (
+        _convert_operand(replace(item, sql_type="BIGINT"), f"DECIMAL(38,{max(scale, 0)})")
+        for item, scale in ((dividend, exponent), (divisor, -exponent))
+    )
+    if max(-dividend.minimum, dividend.maximum) > _MAX_ROUNDED_DIVIDEND:
+        raise UnsupportedError
+    return _check_bounds(_divide_words(dividend, divisor, mode, sql_type))
+
+
+def _round_double_down(value: Operand) -> Operand:
+    """Return dictionary codes, so that the result can be a group's key or a table's index."""
+    low, high = _get_interval(value)
+    if value.minimum < 0 or not high < _MAX_EXACT_DOUBLE or high - low > _MAX_FLOOR_COUNT:
+        raise UnsupportedError
+    dictionary = _list_whole_doubles(int(low), int(high))
+    return Operand(
+        Opcode.FLOOR, (value,), (int(low), 0), "DOUBLE", 0, len(dictionary) - 1, value.is_nullable, dictionary
+    )
+
+
+@functools.lru_cache(64)
+def _list_whole_doubles(first: int, last: int) -> pa.Array:
+    """Tables over a dictionary are cached by its identity."""
+    return pa.array(np.arange(first, last + 1).astype(np.float64))
 
 
 def _compute_quotient_part(dividend: Operand, divisor: Operand, place: Operand) -> Operand:

@@ -32,7 +32,7 @@ from crossfeed.serving.scan.programs import (
     emit_words,
     split_tasks,
 )
-from crossfeed.serving.scan.pruning import BlockSelection
+from crossfeed.serving.scan.pruning import BlockSelection, RowSubset
 from crossfeed.serving.scan.ranges import find_members, find_word_range
 from crossfeed.serving.scan.requests import Value
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, WordChunk
@@ -83,6 +83,7 @@ class ScanPlan:
     Attributes:
         residual_indexes: Those of the `conditions` that the kernel does not apply.
         residual_view_filters: The same, of `view_filters`.
+        is_reduced: Whether rows that pass `conditions` may have been removed.
     """
 
     def __init__(
@@ -95,6 +96,11 @@ class ScanPlan:
     ) -> None:
         self.context = context
         self.version = version
+        self.view_filters = view_filters
+        self.conditions = conditions
+        self.is_reduced = False
+        self._deleted_rows = version.fact.deleted_rows
+        self._max_pass_row_count = MAX_WORD
         self.evaluator = Evaluator(context.evaluation, version.view, check_canceled)
         self._check_canceled = check_canceled
         selection, ranges, range_conditions = self._select_blocks(conditions)
@@ -119,16 +125,56 @@ class ScanPlan:
 
     @property
     def max_row_count(self) -> int:
-        return sum(item.selection.max_row_count for item in self.passes)
+        return sum(min(item.selection.max_row_count, self._max_pass_row_count) for item in self.passes)
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether the kernel returns exactly the rows that pass the conditions."""
+        return not (self.residual_indexes or self.residual_view_filters or self.is_reduced)
+
+    def replan_scan(self, version: TableVersion, conditions: Sequence[Value]) -> "ScanPlan":
+        """Return the plan of another scan of the same view."""
+        return ScanPlan(self.context, version, self.view_filters, conditions, self._check_canceled)
+
+    def compile_unfiltered(self, value: Value) -> Operand | None:
+        """Return an operand whose bounds hold for all rows of the version."""
+        return Compiler(self.version, self.evaluator, self.version.fact.segments, {}, 0).find_operand(value)
+
+    def add_filters(self, filters: Sequence[Filter]) -> "ScanPlan":
+        """Return a copy with further `filters`."""
+        plan = copy.copy(self)
+        plan.filters = [*filters, *self.filters]
+        return plan
+
+    def restrict_rows(self, rows: RowSubset) -> "ScanPlan":
+        """Return a copy that reads only `rows`, which are live and within the blocks of the first pass."""
+        plan = copy.copy(self)
+        plan._deleted_rows, plan._max_pass_row_count = rows.deleted_rows, rows.max_row_count
+        plan.passes = [Pass({}, rows.selection)] + [
+            Pass(
+                item.entries,
+                item.selection.filter_blocks(np.isin(item.selection.blocks, rows.selection.blocks)),
+            )
+            for item in self.passes[1:]
+        ]
+        return plan
+
+    def restrict_range(self, column: Value, low: int, high: int) -> "ScanPlan":
+        """Return a copy that reads only the rows in which the fact's `column` is from `low` to `high`."""
+        plan = self.add_filters([Filter(self.compiler.compile_value(column), low, high)])
+        index = get_fact_index(self.version, column)
+        assert index is not None
+        plan.passes = [
+            Pass(item.entries, item.selection.select_range(index, low, high)) for item in self.passes
+        ]
+        return plan
 
     def list_tasks(self, finish_program: Callable[[Program], None]) -> list[Task]:
         tasks: list[Task] = []
         for item in self.passes:
             entry_filters = [Filter(entry, 0, MAX_WORD) for entry in item.entries.values()]
             finish_program(program := Program([*entry_filters, *self.filters], item.entries))
-            tasks += split_tasks(
-                program, item.selection, self.version.fact.deleted_rows, self.context.thread_count
-            )
+            tasks += split_tasks(program, item.selection, self._deleted_rows, self.context.thread_count)
         return tasks
 
     def list_emitting_tasks(self, operands: Sequence[Operand], filters: Sequence[Filter] = ()) -> list[Task]:
@@ -167,9 +213,7 @@ class ScanPlan:
             zones = np.zeros((item.selection.blocks.max(initial=0) + 1, 2), np.int64)
             program = Program([], item.entries)
             program.add_operand(Operand(Opcode.ZONE, (operand,), table=(zones, 0)))
-            for task in self.watch_tasks(
-                split_tasks(program, item.selection, self.version.fact.deleted_rows, 1)
-            ):
+            for task in self.watch_tasks(split_tasks(program, item.selection, self._deleted_rows, 1)):
                 next(task.run_blocks(Workspace()), None)
             # Rows that fail a filter need not be within the operand's bounds.
             results.append(zones[item.selection.blocks].clip(operand.minimum, operand.maximum))

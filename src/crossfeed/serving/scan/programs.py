@@ -11,6 +11,7 @@ from crossfeed.columnar.arrays import Indexes
 from crossfeed.serving.scan.kernel import SCRATCH_REGISTER_COUNT, Counter, Opcode, run_program
 from crossfeed.serving.scan.operands import Operand
 from crossfeed.serving.scan.pruning import BlockSelection
+from crossfeed.serving.scan.text_search import TextSearch
 from crossfeed.serving.store.delete_bitmaps import DeletedRows
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, WordChunk
 from crossfeed.serving.store.words import NULL_WORD
@@ -19,6 +20,7 @@ _MIN_TASK_BLOCK_COUNT, _MAX_TASK_BLOCK_COUNT = 512, 4096
 _TASKS_PER_THREAD = 3
 _MAX_TASK_SEGMENT_COUNT = 32  # A task keeps its segments' chunks in memory.
 _REGISTER_LENGTH = BLOCK_ROW_COUNT + 40  # The padding gives registers different sets of the CPU's cache.
+ADDRESS = Operand(Opcode.ADDRESS)
 
 
 class Filter(NamedTuple):
@@ -41,7 +43,7 @@ class Program:
     """Starts with `filters`. `entries` replaces the slots of dimensions, by their indexes."""
 
     def __init__(self, filters: Sequence[Filter], entries: Mapping[int, Operand]) -> None:
-        self.column_indexes: list[int] = []
+        self.columns: list[int | TextSearch] = []
         self.register_count = 0
         self._entries = entries
         self._instructions: list[_Instruction] = []
@@ -71,9 +73,9 @@ class Program:
         if operand not in self._valid_results:
             opcode, inputs, (first, second) = operand.opcode, operand.inputs, operand.parameters
             if opcode == Opcode.LOAD:
-                if first not in self.column_indexes:
-                    self.column_indexes.append(first)
-                first = self.column_indexes.index(first)
+                if (column := operand.search or first) not in self.columns:
+                    self.columns.append(column)
+                first = self.columns.index(column)
             elif operand.table:
                 (array, base), first = operand.table, len(self._tables)
                 fields = opcode == Opcode.GATHER and _pack_fields(array, base)
@@ -165,7 +167,11 @@ class Task(NamedTuple):
         arrays = []  # Keeps the addresses valid.
         descriptors: list[int] = []
         for segment in segments:
-            for index in program.column_indexes:
+            for index in program.columns:
+                if isinstance(index, TextSearch):
+                    arrays.append(flags := index.compute_flags(segment, blocks, self.deleted_rows))
+                    descriptors += (flags.ctypes.data, 1, -1, 0)
+                    continue
                 chunk = segment.chunks[index] if index >= 0 else segment.chunks[~index].load_null_flags()
                 assert isinstance(chunk, WordChunk)
                 array, address = chunk.buffer.load_array()
@@ -176,7 +182,7 @@ class Task(NamedTuple):
                     chunk.base,
                     0 if chunk.has_nulls else chunk.zones_address,
                 )
-        columns = np.array(descriptors, np.int64).reshape(len(segments), len(program.column_indexes), 4)
+        columns = np.array(descriptors, np.int64).reshape(len(segments), len(program.columns), 4)
         sizes = np.array([(segment.number, segment.row_count) for segment in segments], np.int64)
         registers = allocate_aligned(program.register_count + SCRATCH_REGISTER_COUNT, _REGISTER_LENGTH)
         (instructions, tables), counters = self.program_arrays, workspace.counters

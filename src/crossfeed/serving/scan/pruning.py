@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numba
 import numpy as np
@@ -11,6 +12,7 @@ import pyarrow.compute as pc
 from crossfeed.columnar.arrays import Indexes, Mask, expand_ranges
 from crossfeed.columnar.intrinsics import as_pointer
 from crossfeed.model.concurrency import count_cores, map_in_threads
+from crossfeed.serving.store.delete_bitmaps import DeletedRows
 from crossfeed.serving.store.fact_table import FactVersion
 from crossfeed.serving.store.segments import (
     BLOCK_ROW_COUNT,
@@ -26,6 +28,7 @@ _MIN_INDEXED_BLOCK_COUNT = 64
 _MIN_INDEXED_DOMAIN_SIZE = 4 * BLOCK_ROW_COUNT  # With fewer values, most blocks have each.
 _MIN_LOOKUP_COUNT = 3
 _MAX_LOOKUP_VALUE_COUNT = 1024
+_PROBE_RADIUS = 16
 
 
 @numba.njit(cache=True, nogil=True)
@@ -43,7 +46,14 @@ def probe_block_indexes(indexes: np.ndarray, keys: np.ndarray, is_found: np.ndar
     for number, address, length in indexes:
         entries = numba.carray(as_pointer(address, np.uint32), length)
         for key in keys:
-            index = np.searchsorted(entries, np.uint32(key))
+            # The entries are hashes, so interpolation needs three cache misses where bisection needs twenty.
+            index = min(key * length >> 32, length - 1)
+            for _ in range(2):
+                index = min(max(index + ((key - np.int64(entries[index])) * length >> 32), 0), length - 1)
+            start, end = max(index - _PROBE_RADIUS, 0), min(index + _PROBE_RADIUS, length)
+            if (start and entries[start] >= key) or (end < length and entries[end - 1] < key):
+                start, end = 0, length
+            index = start + np.searchsorted(entries[start:end], np.uint32(key))
             while index < length and entries[index] < key + BLOCKS_PER_SEGMENT:
                 is_found[number * BLOCKS_PER_SEGMENT + entries[index] - key] = True
                 index += 1
@@ -133,6 +143,14 @@ class BlockSelection:
     @property
     def _number_limit(self) -> int:
         return self.segments[-1].number + 1 if self.segments else 0
+
+
+class RowSubset(NamedTuple):
+    """At most `max_row_count` fact rows: those of `selection` that are not among `deleted_rows`."""
+
+    selection: BlockSelection
+    deleted_rows: DeletedRows
+    max_row_count: int
 
 
 def _load_block_indexes(chunks: Sequence[ColumnChunk]) -> list[tuple[pa.Array, int]]:

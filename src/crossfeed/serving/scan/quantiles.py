@@ -4,12 +4,12 @@ In a large scan, the groups' states have a histogram, which tells the bin of eac
 pass then sorts only the words in those bins. The bins' bounds are from a sample, and affect only the speed.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import expand_ranges
+from crossfeed.columnar.arrays import Indexes, expand_ranges
 from crossfeed.serving.scan.group_states import GroupStates
 from crossfeed.serving.scan.kernel import Opcode
 from crossfeed.serving.scan.operands import Operand, combine_operands, shift_operand
@@ -77,29 +77,14 @@ class Quantiles:
         return shift_operand(clamped, ((high - low) // bin_count).bit_length())
 
     def _compute_results(self) -> list[pa.Array]:
-        counts, results = self._states.get_counts(self._operand), []
-        windows = np.stack(
-            [
-                (compute_window if item.is_summarized else compute_ranks)(item, counts)
-                for item in self._aggregates
-            ]
-        )
-        windows[..., counts == 0] = [[0], [-1]]
-        for aggregate, window, words in zip(
-            self._aggregates, windows, self._read_windows(windows), strict=True
-        ):
-            if aggregate.is_summarized:
-                values = self._decode_words(words)
-                is_double = aggregate.function == "quantile_cont"
-                result_words = encode_words(values.cast(pa.float64(), safe=False) if is_double else values)
-                assert result_words is not None
-                results.append(summarize_windows(counts, window, result_words))
-            else:
-                last = np.cumsum(window[1] + 1 - window[0]) - 1
-                indexes = np.where(counts, [last - (window[1] - window[0]), last], -1)
-                lower, upper = map(self._decode_words, np.append(words, NULL_WORD)[indexes])
-                results.append(finish_quantile(aggregate, counts, lower, upper))
-        return results
+        counts = self._states.get_counts(self._operand)
+        windows = compute_windows(self._aggregates, counts)
+        return [
+            finish_windows(aggregate, counts, window, words, self._decode_words)
+            for aggregate, window, words in zip(
+                self._aggregates, windows, self._read_windows(windows), strict=True
+            )
+        ]
 
     def _read_windows(self, windows: np.ndarray) -> list[Words]:
         """Return, for each aggregate, the words from each group's first rank to its last."""
@@ -126,3 +111,32 @@ class Quantiles:
                 starts = item.starts + first_ranks[index, item.indexes]
                 words.append(item.read_words(expand_ranges(starts, lengths[index, item.indexes])))
         return list(map(np.concatenate, parts))
+
+
+def compute_windows(aggregates: Sequence[Aggregate], counts: Indexes) -> np.ndarray:
+    """Return, by aggregate, a row of the first rank that each group needs, and one of the last."""
+    windows = np.stack(
+        [(compute_window if item.is_summarized else compute_ranks)(item, counts) for item in aggregates]
+    )
+    windows[..., counts == 0] = [[0], [-1]]
+    return windows
+
+
+def finish_windows(
+    aggregate: Aggregate,
+    counts: Indexes,
+    window: np.ndarray,
+    words: Words,
+    decode_words: Callable[[Words], pa.Array],
+) -> pa.Array:
+    """Return the results of `aggregate`. `words` are those of all groups' windows."""
+    if aggregate.is_summarized:
+        values = decode_words(words)
+        is_double = aggregate.function == "quantile_cont"
+        result_words = encode_words(values.cast(pa.float64(), safe=False) if is_double else values)
+        assert result_words is not None
+        return summarize_windows(counts, window, result_words)
+    last = np.cumsum(window[1] + 1 - window[0]) - 1
+    indexes = np.where(counts, [last - (window[1] - window[0]), last], -1)
+    lower, upper = map(decode_words, np.append(words, NULL_WORD)[indexes])
+    return finish_quantile(aggregate, counts, lower, upper)

@@ -10,7 +10,8 @@ from crossfeed.model.plan import InputColumn
 Operator = Literal[
     "", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=", "AND", "OR", "NOT", "IS NULL", "IF", "COALESCE",
     "BETWEEN", "CAST", "HOURLY", "IN", "isinf", "isfinite", "epoch_us", "SUMMAND", "QUOTIENT", "//", "%",
-    "signbit", "/", "EXACT", "CHECK",
+    "signbit", "/", "EXACT", "CHECK", "LIMB", "ROUNDED_QUOTIENT", "floor",
+    "SEARCH",
 ]  # fmt: skip
 
 Value = Union[InputColumn, "Call"]
@@ -28,11 +29,16 @@ class Call(msgspec.Struct, frozen=True, cache_hash=True):
             depends only on the date and the hour of a timestamp, in some time zone. `IN` tests whether
             a value is in a constant list. `SUMMAND` returns its argument, or fails if that is beyond 1e140.
             `QUOTIENT` is the function of `model.exact.quotients`, and `EXACT` one of `EXACT_FUNCTIONS`.
+            `LIMB` is a part of a double in fixed point, from `operators.build_limb`. `ROUNDED_QUOTIENT` is
+            PostgreSQL's quotient of two exact numbers, rounded to the scale of `sql_type`.
+            `SEARCH` tests whether a text has a literal.
             `CHECK` returns its first argument, or fails if its second is true. Any others are for `template`.
         time_zone: The setting under which `template` is evaluated.
         sql_type: The type of the result. If it is empty, DuckDB must bind `template` to find it.
         texts: PostgreSQL's text of a constant or of each element of a constant list, unless one is NULL.
-            For `EXACT`, the name of the function.
+            For `EXACT`, the name of the function, and for `ROUNDED_QUOTIENT` that of the rounding
+            function. For `SEARCH`: the literal, a LIKE pattern with `x` in its place, and `lower` or nothing,
+            which is applied to the text.
     """
 
     template: str
@@ -53,14 +59,15 @@ class Aggregate(msgspec.Struct, frozen=True):
     | `min`, `max` | The argument's |
     | `quantile_cont` | float64 |
     | `quantile_disc`, `quantile_lower`, `quantile_upper` | The argument's |
+    | `value_counts` | A list of the distinct `word`s in ascending order, each with its `count` |
 
-    The last two are the values at the floor and the ceiling of the index `(count - 1) * fraction` in
+    `quantile_lower` and `quantile_upper` are the values at the floor and the ceiling of the index `(count - 1) * fraction` in
     ascending order. `is_summarized` replaces a distinct count or a quantile by one of `summaries`.
     """
 
     function: Literal[
         "count", "count_distinct", "sum", "min", "max",
-        "quantile_cont", "quantile_disc", "quantile_lower", "quantile_upper",
+        "quantile_cont", "quantile_disc", "quantile_lower", "quantile_upper", "value_counts",
     ]  # fmt: skip
     argument: Value | None = None
     fraction: float | Fraction = 0.5

@@ -19,9 +19,9 @@ from crossfeed.model.types import get_arrow_type
 from crossfeed.serving.scan.compiler import get_fact_index
 from crossfeed.serving.scan.evaluation import list_columns
 from crossfeed.serving.scan.kernel import Counter, Opcode
-from crossfeed.serving.scan.operands import Operand
+from crossfeed.serving.scan.operands import UnsupportedError, decode_operand
 from crossfeed.serving.scan.plan import ScanPlan
-from crossfeed.serving.scan.programs import Filter, Task, Workspace
+from crossfeed.serving.scan.programs import ADDRESS, Filter, Task, Workspace
 from crossfeed.serving.scan.requests import Call, TopRows, Value
 from crossfeed.serving.store.fact_table import FactVersion
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, MAX_SEGMENT_ROW_COUNT
@@ -35,7 +35,6 @@ _MIN_PARALLEL_ROW_COUNT = 2**20
 _MAX_READ_AHEAD = 4
 _PART_BATCH_COUNT = 3
 _SAMPLE_BLOCK_COUNT = 48
-ADDRESS = Operand(Opcode.ADDRESS)
 
 
 class RowStream:
@@ -194,13 +193,16 @@ def estimate_row_count(plan: ScanPlan) -> int:
 
 def restrict_to_top_rows(plan: ScanPlan, top: TopRows, residuals: Sequence[Value]) -> None:
     """Add a filter that only the first rows and their ties pass, found from the best blocks' rows."""
-    operand = plan.compiler.find_operand(top.value)
-    if not operand or operand.dictionary is not None or (operand.is_nullable and top.has_nulls_first):
+    try:
+        operand = decode_operand(plan.compiler.compile_value(top.value))
+    except UnsupportedError:
+        return
+    if operand.is_nullable and top.has_nulls_first:
         return
     passes, selection, sign = plan.passes, plan.passes[0].selection, 1 if top.is_descending else -1
     if not 0 < top.row_count <= _MAX_BATCH_ROW_COUNT or len(selection.blocks) < 4:
         return
-    if operand.opcode == Opcode.LOAD:
+    if operand.opcode == Opcode.LOAD and not operand.search:
         best_words = sign * selection.read_zones(operand.parameters[0])[int(top.is_descending)]
     else:
         best_words = np.full(len(selection.blocks), MAX_WORD)
@@ -232,7 +234,7 @@ def restrict_to_top_rows(plan: ScanPlan, top: TopRows, residuals: Sequence[Value
 def _read_words(plan: ScanPlan, value: Value, residuals: Sequence[Value]) -> Iterator[Words]:
     """Yield the words of rows that pass all conditions: of all such rows, unless a condition fails."""
     if not (residuals or plan.residual_view_filters):
-        tasks = plan.list_emitting_tasks([plan.compiler.compile_value(value)])
+        tasks = plan.list_emitting_tasks([decode_operand(plan.compiler.compile_value(value))])
         yield from (words for [words] in plan.emit_words(tasks, (1, _MAX_BATCH_ROW_COUNT // 4)))
         return
     arrow_type = get_arrow_type(plan.evaluator.get_type(value))

@@ -41,6 +41,10 @@ class Scan:
         """The rows in the blocks that are read."""
         return self.plan.max_row_count
 
+    @property
+    def is_complete(self) -> bool:
+        return self.plan.is_complete
+
     def get_compiled_type(self, value: Value) -> str:
         """Return the type of `value`. Raises UnsupportedError unless the kernel computes it."""
         return self.plan.compiler.compile_value(value).sql_type
@@ -52,8 +56,12 @@ class Scan:
 
     def has_few_groups(self, keys: Sequence[Value]) -> bool:
         """Return whether the bounds of the compiled `keys` allow few groups, for the number of rows."""
-        group_count = math.prod(self.plan.compiler.compile_value(key).domain_size for key in keys)
-        return self.max_row_count <= _SMALL_ROW_COUNT or 4 * group_count <= self.max_row_count
+        return (
+            self.max_row_count <= _SMALL_ROW_COUNT or 4 * self.bound_group_count(keys) <= self.max_row_count
+        )
+
+    def bound_group_count(self, keys: Sequence[Value]) -> int:
+        return math.prod(self.plan.compiler.compile_key(key).domain_size for key in keys)
 
     def aggregate_rows(
         self,

@@ -57,13 +57,15 @@ def count_distinct_words(states: GroupStates, operand: Operand) -> Indexes:
 
 
 def list_distinct_words(states: GroupStates, operand: Operand) -> np.ndarray:
-    """Like `count_distinct_words`. Return a row of the groups' indexes, and one of their words."""
-    parts = [np.empty((2, 0), np.int64)]
+    """Like `count_distinct_words`. Return rows of the groups' indexes, their words and the words' counts."""
+    parts = [np.empty((3, 0), np.int64)]
     for item in sort_words(states, operand, states.get_counts(operand)):
         positions = np.flatnonzero(item.mark_distinct())
         lengths = np.diff(np.searchsorted(positions, item.starts), append=len(positions))
         groups = np.repeat(np.arange(item.indexes.start, item.indexes.stop), lengths)
-        parts.append(np.array([groups, item.read_words(positions)]))
+        parts.append(
+            np.array([groups, item.read_words(positions), np.diff(positions, append=len(item.numbers))])
+        )
         if sum(part.nbytes for part in parts) > states.plan.context.max_state_bytes:
             raise MemoryLimitError
     return np.concatenate(parts, axis=1)

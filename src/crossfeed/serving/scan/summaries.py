@@ -30,6 +30,15 @@ def summarize_bitmaps(group_count: int, groups: Indexes, high_parts: Words, bits
     )
 
 
+def summarize_words(group_count: int, groups: Indexes, words: Words) -> pa.Array:
+    """`groups` ascend, and so do the distinct `words` of each."""
+    is_first = np.ones(len(words), np.bool_)
+    is_first[1:] = (groups[1:] != groups[:-1]) | (words[1:] >> 6 != words[:-1] >> 6)
+    starts = np.flatnonzero(is_first)
+    bits = np.bitwise_or.reduceat(1 << (words & 63), starts)
+    return summarize_bitmaps(group_count, groups[starts], words[starts] >> 6, bits)
+
+
 def count_distinct_bits(summaries: pa.Array, groups: Indexes, group_count: int) -> pa.Array:
     """Return each group's result. `groups` has the group of each of `summaries`."""
     words, offsets = _unpack_words(summaries)

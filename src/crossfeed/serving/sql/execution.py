@@ -248,11 +248,11 @@ class QueryExecution:
         views = self._transaction.get_views()
         if not self._context.query_nodes:
             versions = {name: table for name in references.view_names if (table := views[name].table)}
-            return resources.enter_context(
-                self._database.create_local_query(
-                    self._transaction.cursor, versions, self._transaction.time_zone, self._cancellation
-                )
+            query = self._database.create_local_query(
+                self._transaction.cursor, versions, self._transaction.time_zone, self._cancellation
             )
+            query.shortcuts = self._context.shortcuts
+            return resources.enter_context(query)
         sharded = ShardedQuery(
             self._context,
             self._transaction.cursor,

@@ -13,6 +13,7 @@ from crossfeed.columnar.arrays import get_arrays
 from crossfeed.model.deltas import get_data_name, get_key_names
 from crossfeed.model.stored_view import StoredView
 from crossfeed.model.types import get_arrow_type
+from crossfeed.serving.maintained.registry import ResultRegistry
 from crossfeed.serving.store.buffers import BufferGroup, BufferPool
 from crossfeed.serving.store.dimension_table import DimensionTable, DimensionVersion
 from crossfeed.serving.store.fact_table import FactTable, FactVersion
@@ -38,11 +39,19 @@ TableDelta = Mapping[str, RelationDelta]
 
 @dataclass(frozen=True, eq=False)
 class TableVersion(SharedObject):
-    """An immutable state of a table. `fact` has the columns of `view.fact`, then a slot per dimension."""
+    """An immutable state of a table. `fact` has the columns of `view.fact`, then a slot per dimension.
+
+    Attributes:
+        sequence: Ascends among the versions of one `StoredTable`.
+        change_count: The number of fact rows that the table has deleted or inserted up to this version.
+    """
 
     view: StoredView
     fact: FactVersion
     dimensions: tuple[DimensionVersion, ...]
+    sequence: int = 0
+    change_count: int = 0
+    results: ResultRegistry | None = None
 
     def get_slot_index(self, dimension_index: int) -> int:
         return len(self.view.fact.columns) + dimension_index
@@ -58,6 +67,8 @@ class StoredTable:
         arrow_types = [get_arrow_type(column.type) for column in view.fact.columns]
         arrow_types += [pa.int64()] * len(view.dimensions)
         self.fact = FactTable(self.buffers, arrow_types, view.fact.key_count)
+        self._results = ResultRegistry(pool)
+        self._sequence = self._change_count = 0
 
     @property
     def is_damaged(self) -> bool:
@@ -94,15 +105,27 @@ class StoredTable:
         names = [column.name for column in self._view.fact.columns]
         self.fact.insert_rows(coalesce_tables(tables), get_columns, row_count)
         self.fact.merge_segments()
+        self._change_count += row_count
 
     def freeze_version(self, view: StoredView | None = None) -> TableVersion:
         """`view` is the table's own by default. It may differ in the labels of enums."""
         dimensions = tuple(dimension.freeze_version() for dimension in self.dimensions)
-        return TableVersion(view or self._view, self.fact.freeze_version(), dimensions)
+        self._sequence += 1
+        version = TableVersion(
+            view or self._view,
+            self.fact.freeze_version(),
+            dimensions,
+            self._sequence,
+            self._change_count,
+            self._results,
+        )
+        self._results.add_version(version)
+        return version
 
     def _change_fact_rows(self, changes: RelationDelta) -> None:
         if changes.deleted_keys:
             self.fact.delete_keys(_get_keys(changes.deleted_keys))
+            self._change_count += len(changes.deleted_keys)
         self.load_fact_rows(changes.inserted, sum(map(len, changes.inserted)))
 
     def _free_unused_slots(self) -> None:

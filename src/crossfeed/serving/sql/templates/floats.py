@@ -54,7 +54,6 @@ TEMPLATES.add_patterns(
         ),
         "float4um(float4) float8um(float8)": "(- {0})",
         "float4abs(float4) float8abs(float8) abs(float4) abs(float8)": "abs({0})",
-        "floor(float8)": "floor({0})",
         "ceil(float8) ceiling(float8)": "ceil({0})",
         "trunc(float8)": "trunc({0})",
         "round(float8)": "CASE WHEN abs({0} - trunc({0})) = 0.5 THEN 2 * round({0} / 2) ELSE round({0}) END",
@@ -123,3 +122,19 @@ def _translate_double_arithmetic(call: Call, left: Expression, right: Expression
         f"THEN {OUT_OF_RANGE} ELSE x {operator} y END, {left.sql}, {right.sql})"
     )
     return nodes.mark_operator(sql, operator, left.sql, right.sql)
+
+
+@TEMPLATES.register("float8div(float8,float8)")
+def _translate_double_quotient(_: Call, left: Expression, right: Expression) -> str:
+    """The kernel accepts only a divisor that cannot be 0 and a result that cannot overflow."""
+    sql = format_sql(_build_arithmetic("{0}", "/", "{1}"), left.sql, right.sql)
+    quotient = nodes.build_infix(left.sql, "/", right.sql)
+    tests = [nodes.build_infix(quotient, "=", "0"), nodes.build_infix(left.sql, "<>", "0")]
+    return nodes.mark_operator(
+        sql, "CHECK", quotient, nodes.build_junction("AND", tests), left.sql, right.sql
+    )
+
+
+@TEMPLATES.register("floor(float8)")
+def _translate_floor(_: Call, value: Expression) -> str:
+    return nodes.build_function("floor", value.sql)

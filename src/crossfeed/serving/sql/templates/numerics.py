@@ -243,6 +243,10 @@ def _round_numeric(mode: str, value: Expression, scale: int) -> Expression:
         )
         approximate_sql = scale_integer(integer, scale).sql
         sql = f"coalesce(CAST({approximate_sql} AS {result_type}), CAST({sql} AS {result_type}))"
+        if operands := approximation.operands:
+            sql = nodes.mark_operator(
+                sql, "ROUNDED_QUOTIENT", *(item.sql for item in operands), sql_type=result_type, texts=(mode,)
+            )
     return cast_to_decimal(sql, precision, scale)
 
 

@@ -7,7 +7,7 @@ from crossfeed.model.types import quote_literal
 from crossfeed.serving.sql.templates.fallback import build_fallback_call
 from crossfeed.serving.sql.templates.regular_expressions import Regex, translate_regex
 from crossfeed.serving.sql.templates.result_sizes import build_checked_pattern
-from crossfeed.serving.sql.templates.strings import build_lower_case
+from crossfeed.serving.sql.templates.strings import LowerCase, build_lower_case
 from crossfeed.serving.sql.templates.table import (
     TemplateTable,
     build_error,
@@ -15,6 +15,7 @@ from crossfeed.serving.sql.templates.table import (
     format_sql,
     get_constant,
 )
+from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.calls import Call
 from crossfeed.serving.sql.values.expression import Expression, Padding
 
@@ -42,10 +43,11 @@ def _translate_like(call: Call, text: Expression, pattern: Expression) -> str:
     if match := _LITERAL_LIKE_PATTERN.fullmatch(pattern.constant or ""):
         if isinstance(text.origin, Padding) and match[3] and not match[2].endswith(" "):
             subject = fold_case(text.origin.stored_sql)  # The match cannot end in the padding.
-        literal = quote_literal(re.sub(r"(?s)\\(.)", r"\1", match[2]))
+        needle = re.sub(r"(?s)\\(.)", r"\1", match[2])
         sql = _LITERAL_MATCHES.get((match[1], match[3]), "contains({}, {})").format(
-            subject, fold_case(literal)
+            subject, fold_case(quote_literal(needle))
         )
+        sql = _mark_search(sql, text, needle, f"{match[1]}x{match[3]}", fold_case is not str)
     elif pattern.constant is not None and "\\" not in pattern.constant:
         sql = f"({subject} LIKE {fold_case(pattern.sql)})"
     else:
@@ -56,6 +58,15 @@ def _translate_like(call: Call, text: Expression, pattern: Expression) -> str:
             fold_case(pattern.sql),
         )
     return f"(NOT {sql})" if call.function.name.endswith("nlike") else sql
+
+
+def _mark_search(sql: str, text: Expression, needle: str, pattern: str, ignores_case: bool) -> str:
+    needle = needle.lower() if ignores_case and needle.isascii() else needle
+    if isinstance(text.origin, LowerCase):
+        text, ignores_case = text.origin.text, True
+    if text.origin or text.type.name not in ("text", "varchar") or (ignores_case and not needle.isascii()):
+        return sql
+    return nodes.mark_operator(sql, "SEARCH", text.sql, texts=(needle, pattern, "lower" * ignores_case))
 
 
 @TEMPLATES.register(

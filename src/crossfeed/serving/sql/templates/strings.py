@@ -2,6 +2,8 @@
 
 import re
 
+from typing import NamedTuple
+
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.errors import SqlState
 from crossfeed.serving.sql.templates.result_sizes import build_checked_pattern
@@ -43,7 +45,6 @@ TEMPLATES.add_patterns(
         "length(bpchar) char_length(bpchar)": "CAST(length(rtrim({0}, ' ')) AS INTEGER)",
         "octet_length(text)": "CAST(strlen({0}) AS INTEGER)",
         "length(bytea) octet_length(bytea)": "CAST(octet_length({0}) AS INTEGER)",
-        "lower(text)": _LOWER_CASE,
         "upper(text)": _UPPER_CASE,
         "left(text,int4)": "left({0}, {1})",
         # PostgreSQL's negation of the least integer overflows.
@@ -56,6 +57,17 @@ TEMPLATES.add_patterns(
         "gen_random_uuid() uuidv4()": "uuidv4()",
     }
 )
+
+
+class LowerCase(NamedTuple):
+    """The origin of the lower case of `text`."""
+
+    text: Expression
+
+
+@TEMPLATES.register("lower(text)")
+def _translate_lower_case(call: Call, text: Expression) -> Expression:
+    return Expression(build_lower_case(text.sql), call.result_type, origin=LowerCase(text))
 
 
 def build_lower_case(sql: str) -> str:

@@ -167,10 +167,12 @@ def build_column(alias: str, name: str, name_sql: str) -> str:
     return table.add_column(sql, alias, name) if table else sql
 
 
-def mark_operator(sql: str, operator: Operator, *operands: str) -> str:
+def mark_operator(
+    sql: str, operator: Operator, *operands: str, sql_type: str = "", texts: tuple[str, ...] = ()
+) -> str:
     """State that `sql` computes `operator`. Each of `operands` is the SQL of an argument, or of a node."""
     table = _active_table.get()
-    return table.add_node(sql, operator, operands, "") if table and "\0" in sql else sql
+    return table.add_node(sql, operator, operands, sql_type, texts) if table and "\0" in sql else sql
 
 
 def build_operator(

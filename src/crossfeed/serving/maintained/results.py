@@ -1,0 +1,291 @@
+"""Answers a grouped scan from a kept result, or keeps its result for later ones.
+
+A kept result has the groups of an earlier or a later version. The groups of the delta's added rows are added
+to it and those of its removed rows subtracted, with the scan's own conditions, keys and kernel. Only a query
+does that work, so a version never waits for it, and a result that nobody reads costs only memory.
+"""
+
+import functools
+import hashlib
+import pickle
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from crossfeed.columnar.arrays import Mask
+from crossfeed.serving.maintained.groups import Groups, combine_groups, replace_columns
+from crossfeed.serving.maintained.measures import MeasureList
+from crossfeed.serving.maintained.registry import Advice, Request, ResultRegistry, StoredResult
+from crossfeed.serving.maintained.rollups import RollupUse, plan_rollup_use
+from crossfeed.serving.scan.aggregation import compute_groups
+from crossfeed.serving.scan.deltas import compute_delta
+from crossfeed.serving.scan.evaluation import list_columns
+from crossfeed.serving.scan.membership import build_member_test
+from crossfeed.serving.scan.operands import MemoryLimitError, UnsupportedError
+from crossfeed.serving.scan.plan import ScanPlan
+from crossfeed.serving.scan.programs import Filter
+from crossfeed.serving.scan.requests import Aggregate, Value
+from crossfeed.serving.scan.scan import Scan
+from crossfeed.serving.store.sharing import call_owner
+from crossfeed.serving.store.words import NULL_WORD
+
+MIN_ROW_COUNT = 2_000_000
+"""A smaller scan takes less time than a delta's fixed cost."""
+ROWS_PER_GROUP = 8
+"""With fewer scanned rows for each group or multiset's word, a result saves too little."""
+ROWS_PER_CHANGE = 8
+"""With fewer scanned rows for each changed row, a scan is faster than the delta."""
+_SMALL_GROUP_COUNT = 2**16
+_STORED_BYTES_PER_DELTA_ROW = 16
+
+GroupFilter = Callable[[pa.Table], pa.Table]
+
+
+class _Definition(NamedTuple):
+    """`measures` of the rows of `plan`, by `keys`."""
+
+    plan: ScanPlan
+    keys: tuple[Value, ...]
+    measures: tuple[Aggregate, ...]
+
+
+class MaintainedScan:
+    """Computes `scan.aggregate_rows(keys, aggregates)`.
+
+    Attributes:
+        method: How, in the words of EXPLAIN.
+    """
+
+    def __init__(
+        self, scan: Scan, keys: Sequence[Value], aggregates: Sequence[Aggregate], uses_rollups: bool = True
+    ) -> None:
+        self.method = "aggregated by the kernel"
+        self._scan = scan
+        self._keys = tuple(keys)
+        self._aggregates = aggregates
+        self._uses_rollups = uses_rollups
+        self._version = scan.plan.version
+
+    def aggregate_rows(self, filter_groups: GroupFilter = lambda groups: groups) -> pa.Table | None:
+        scan, registry = self._scan, self._version.results
+        if registry and scan.max_row_count >= MIN_ROW_COUNT and scan.is_complete:
+            with suppress(UnsupportedError):
+                measures = MeasureList(self._aggregates, scan.get_compiled_type)
+                definition = _Definition(scan.plan, self._keys, measures.measures)
+                request = self._build_request(definition)
+                try:
+                    if (groups := self._find_groups(definition, request)) is None:
+                        return self._run_counted_scan(request, filter_groups)
+                    table = measures.build_table(groups)
+                except UnsupportedError:
+                    self.method = "aggregated by the kernel"
+                    call_owner(registry, ResultRegistry.discard_result, request.entry_key, True)
+                    raise
+                try:
+                    return filter_groups(table)
+                except UnsupportedError:
+                    return None
+        return scan.aggregate_rows(self._keys, self._aggregates, filter_groups)
+
+    @property
+    def _registry(self) -> ResultRegistry:
+        assert self._version.results
+        return self._version.results
+
+    def _build_request(self, definition: _Definition) -> Request:
+        """A small result of plain sums costs nothing beyond its scan, so the first scan keeps it."""
+        is_plain = all(item.function in ("count", "sum", "min", "max") for item in definition.measures)
+        is_free = is_plain and self._scan.bound_group_count(self._keys) <= _SMALL_GROUP_COUNT
+        return Request(
+            _compute_signature(definition.plan.conditions),
+            tuple(map(_compute_digest, definition.keys)),
+            tuple(map(_compute_digest, definition.measures)),
+            is_exact=True,
+            min_use_count=1 if is_free else 2 if is_plain else 3,
+        )
+
+    def _find_groups(self, definition: _Definition, request: Request) -> Groups | None:
+        """Return None if a plain scan is best."""
+        requests = [request]
+        if use := self._uses_rollups and plan_rollup_use(*definition):
+            requests.append(_build_rollup_request(use))
+        advice = call_owner(self._registry, ResultRegistry.get_advice, requests, self._scan.max_row_count)
+        is_exact = advice.result.entry_key == request.entry_key if advice.result else not advice.build_index
+        if use and not is_exact:
+            try:
+                groups = self._read_rollup(use, requests[1], advice)
+            except UnsupportedError:
+                entry_key = advice.result.entry_key if advice.result else requests[1].entry_key
+                call_owner(self._registry, ResultRegistry.discard_result, entry_key, True)
+                return None
+            self.method = "aggregated from a rollup"
+            if len(groups) <= _SMALL_GROUP_COUNT:
+                self._store_groups(request, groups, None, is_new=True)
+            return groups
+        if advice.result:
+            if (updated := self._update_groups(definition, advice.result)) is not None:
+                self.method = "aggregated from a maintained result"
+                return updated
+        elif advice.build_index is None:
+            return None
+        return self._store_groups(request, self._build_groups(definition), None, is_new=True)
+
+    def _read_rollup(self, use: RollupUse, request: Request, advice: Advice) -> Groups:
+        if advice.result:
+            keys, measures = pickle.loads(advice.result.data[1])
+        else:
+            keys = use.keys
+            measures = tuple(dict.fromkeys([*use.measures, *map(pickle.loads, advice.measure_data)]))
+        plan = self._scan.plan.replan_scan(self._version, use.conditions)
+        definition = _Definition(plan, keys, measures)
+        if (groups := advice.result and self._update_groups(definition, advice.result)) is None:
+            groups = self._build_groups(definition, use.max_group_count)
+            request = request._replace(
+                keys=tuple(sorted(map(_compute_digest, keys))), measures=tuple(map(_compute_digest, measures))
+            )
+            self._store_groups(request, groups, pickle.dumps((keys, measures)), is_new=True)
+        return use.answer_scan(groups, keys, measures, _scan_groups)
+
+    def _update_groups(self, definition: _Definition, result: StoredResult) -> Groups | None:
+        """Return the groups of `result` at this version, or None if a scan is faster."""
+        plan, keys, measures = definition
+        base, old = result.data[0], self._registry.pinned_versions.get(result.sequence)
+        if result.sequence == self._version.sequence:
+            return base
+        if not old or old.view != self._version.view:
+            return None
+        if abs(self._version.change_count - old.change_count) * ROWS_PER_CHANGE > plan.max_row_count:
+            return None
+        old_plan = plan.replan_scan(old, plan.conditions)
+        values = [*plan.conditions, *plan.view_filters, *keys, *filter(None, (m.argument for m in measures))]
+        delta = compute_delta(
+            old,
+            self._version,
+            set(list_columns(values)),
+            (old_plan.passes[0].selection, plan.passes[0].selection),
+        )
+        row_count = delta.removed.max_row_count + delta.added.max_row_count
+        if row_count * min(ROWS_PER_CHANGE, 1) > plan.max_row_count:
+            return None
+        added, removed = (
+            _scan_groups(item.restrict_rows(rows), keys, measures) if rows.max_row_count else None
+            for item, rows in ((plan, delta.added), (old_plan, delta.removed))
+        )
+        groups, is_stale = combine_groups(measures, base, added, removed)
+        if is_stale.any():
+            groups, row_count = _recompute_extrema(definition, groups, is_stale), plan.max_row_count
+        if self._version.sequence > result.sequence and (
+            result.byte_count <= max(_STORED_BYTES_PER_DELTA_ROW * row_count, _SMALL_GROUP_COUNT)
+        ):
+            if 4 * np.count_nonzero(groups.row_counts) < 3 * len(groups):
+                groups = groups.drop_empty_groups()
+            updated = result._replace(
+                sequence=self._version.sequence, byte_count=groups.byte_count, data=(groups, result.data[1])
+            )
+            call_owner(self._registry, ResultRegistry.store_result, updated, False)
+        return groups
+
+    def _build_groups(self, definition: _Definition, max_group_count: int | None = None) -> Groups:
+        """Raises MemoryLimitError, and ends the scan, once the result is too large to keep."""
+        counter = self._count_groups(definition.plan.max_row_count, max_group_count)
+
+        def count_groups(table: pa.Table) -> pa.Table:
+            lists = [column for column in table.columns if pa.types.is_large_list(column.type)]
+            cell_count = sum(len(chunk.values) for column in lists for chunk in column.chunks)
+            if not counter(len(table) + cell_count, table.nbytes):
+                raise MemoryLimitError
+            return table
+
+        table = compute_groups(*definition, count_groups)
+        return Groups.from_table(table, definition.measures).add_index()
+
+    def _run_counted_scan(self, request: Request, filter_groups: GroupFilter) -> pa.Table | None:
+        """Scan as without a result. If that would be too large to keep, prevent its build."""
+        counter, is_small = self._count_groups(self._scan.max_row_count, None), True
+
+        def count_groups(table: pa.Table) -> pa.Table:
+            nonlocal is_small
+            cell_count = sum(
+                pc.sum(table.column(index)).as_py() or 0
+                for index, item in enumerate(self._aggregates, len(self._keys))
+                if item.function == "count_distinct" and not item.is_summarized
+            )
+            is_small &= counter(len(table) + cell_count, 2 * table.nbytes + 12 * cell_count)
+            return filter_groups(table)
+
+        groups = self._scan.aggregate_rows(self._keys, self._aggregates, count_groups)
+        if groups is None or not is_small:
+            call_owner(self._registry, ResultRegistry.discard_result, request.entry_key, True)
+        return groups
+
+    def _count_groups(self, row_count: int, max_group_count: int | None) -> Callable[[int, int], bool]:
+        """Return a function that adds up groups and bytes, and tells whether a result may have that many."""
+        limits = [max_group_count or row_count // max(ROWS_PER_GROUP, 1), self._registry.max_result_bytes]
+
+        def add_groups(group_count: int, byte_count: int) -> bool:
+            limits[:] = limits[0] - group_count, limits[1] - byte_count
+            return min(limits) >= 0
+
+        return add_groups
+
+    def _store_groups(
+        self, request: Request, groups: Groups, definition: bytes | None, is_new: bool
+    ) -> Groups:
+        result = StoredResult(
+            request.entry_key,
+            self._version.sequence,
+            frozenset(request.keys),
+            frozenset(request.measures),
+            groups.byte_count + 1024,
+            (groups, definition),
+        )
+        call_owner(self._registry, ResultRegistry.store_result, result, is_new)
+        return groups
+
+
+def _scan_groups(plan: ScanPlan, keys: Sequence[Value], measures: Sequence[Aggregate]) -> Groups:
+    if not plan.is_complete:
+        raise UnsupportedError
+    return Groups.from_table(compute_groups(plan, keys, measures, lambda table: table), measures)
+
+
+def _recompute_extrema(definition: _Definition, groups: Groups, is_stale: Mask) -> Groups:
+    """Scan the groups whose keys each occur in a stale group. That includes all rows of those groups."""
+    plan, rows, filters = definition.plan, np.flatnonzero(is_stale), []
+    for index, key in enumerate(definition.keys):
+        words = np.unique(groups.keys[rows, index])
+        values = words[words != NULL_WORD]
+        with suppress(UnsupportedError):
+            dictionary = groups.encodings[index].dictionary
+            members = values if dictionary is None else dictionary.take(values)
+            operand = plan.compiler.compile_value(key)
+            filters.append(Filter(build_member_test(operand, members, has_null=len(values) < len(words))))
+    indexes = [index for index, item in enumerate(definition.measures) if item.function in ("min", "max")]
+    part = _scan_groups(plan.add_filters(filters), definition.keys, [definition.measures[i] for i in indexes])
+    return replace_columns(groups, part, indexes)
+
+
+def _build_rollup_request(use: RollupUse) -> Request:
+    return Request(
+        _compute_signature(use.conditions),
+        tuple(sorted(map(_compute_digest, use.keys))),
+        tuple(map(_compute_digest, use.measures)),
+        is_exact=False,
+        min_use_count=use.min_use_count,
+        measure_data=tuple(map(pickle.dumps, use.measures)),
+    )
+
+
+def _compute_signature(conditions: Sequence[Value]) -> bytes:
+    return b"".join(sorted(set(map(_compute_digest, conditions))))
+
+
+@functools.lru_cache(8192)
+def _compute_digest(item: Value | Aggregate) -> bytes:
+    """Equal in all processes. The fraction of a quantile is in no measure."""
+    return hashlib.blake2b(msgspec.msgpack.encode(item), digest_size=16).digest()

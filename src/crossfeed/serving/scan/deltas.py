@@ -1,0 +1,206 @@
+"""The signed delta between two versions of a table, computed from their immutable segments and arrays.
+
+    flat rows of new = flat rows of old - flat rows of `removed` in old + flat rows of `added` in new
+
+A fact row is in neither subset only if both versions have it live in the same segment, and its matches in
+the dimensions are equal in both. Its flat rows are then equal too. So the equation holds for any two versions
+of one `StoredTable`, in either order. A row that a merge has moved is in both subsets, and cancels out.
+"""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+import numba
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Indexes, compare_arrays
+from crossfeed.model.plan import InputColumn
+from crossfeed.serving.scan.kernel import Opcode, count_bits
+from crossfeed.serving.scan.membership import build_member_test
+from crossfeed.serving.scan.operands import Operand, UnsupportedError
+from crossfeed.serving.scan.programs import ADDRESS, Filter, Program, emit_words, split_tasks
+from crossfeed.serving.scan.pruning import BlockSelection, RowSubset
+from crossfeed.serving.store.delete_bitmaps import PAGE_SIZE, DeletedRows
+from crossfeed.serving.store.dimension_table import DimensionVersion
+from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, BLOCKS_PER_SEGMENT
+from crossfeed.serving.store.stored_table import TableVersion
+from crossfeed.serving.store.words import encode_words
+
+_PAGE_WORD_COUNT = PAGE_SIZE // 8
+_MAX_CHANGED_SLOT_SHARE = 0.25
+_BATCH_ROW_COUNT = 2**16
+
+
+class SignedDelta(NamedTuple):
+    """Fact rows of the old version, with weight -1, and of the new one, with weight 1."""
+
+    removed: RowSubset
+    added: RowSubset
+
+
+def compute_delta(
+    old: TableVersion,
+    new: TableVersion,
+    columns: Collection[InputColumn] | None = None,
+    selections: tuple[BlockSelection, BlockSelection] | None = None,
+) -> SignedDelta:
+    """Return the delta from `old` to `new`.
+
+    Args:
+        columns: Changes to other columns of the dimensions are ignored. By default, none is.
+        selections: Limits the delta to these blocks of `old` and of `new`. Each must have all of its
+            version's fact rows that pass one condition on the fact's columns.
+    """
+    old_selection, new_selection = selections or [
+        BlockSelection.from_segments(version.fact.segments) for version in (old, new)
+    ]
+    shared_segments = set(old.fact.segments).intersection(new.fact.segments)
+    rebound = [np.empty(0, np.int64)]
+    for index, dimension in enumerate(new.view.dimensions):
+        column_indexes = [
+            column_index
+            for column_index, column in enumerate(dimension.relation.columns)
+            if columns is None or InputColumn(index + 1, column.name) in columns
+        ]
+        slots = _find_changed_slots(
+            old.dimensions[index], new.dimensions[index], column_indexes, dimension.kind == "inner"
+        )
+        if len(slots) > _MAX_CHANGED_SLOT_SHARE * len(new.dimensions[index].slot_keys[0]):
+            shared_segments.clear()
+        elif len(slots) and shared_segments:
+            is_shared = _mark_segments(shared_segments, new)[new_selection.blocks // BLOCKS_PER_SEGMENT]
+            try:
+                rebound += _find_rows(new, new_selection.filter_blocks(is_shared), index, slots)
+            except UnsupportedError:
+                shared_segments.clear()
+    addresses = np.sort(np.concatenate(rebound))
+    return SignedDelta(
+        _subtract_rows(old, new, old_selection, _mark_segments(shared_segments, old), addresses),
+        _subtract_rows(new, old, new_selection, _mark_segments(shared_segments, new), addresses),
+    )
+
+
+def _mark_segments(segments: Collection[object], version: TableVersion) -> np.ndarray:
+    """Return whether each segment of `version` is one of `segments`, by number."""
+    is_member = np.zeros(len(version.fact.deleted_rows.page_table) // BLOCKS_PER_SEGMENT + 1, np.bool_)
+    is_member[[segment.number for segment in version.fact.segments if segment in segments]] = True
+    return is_member
+
+
+def _find_changed_slots(
+    old: DimensionVersion, new: DimensionVersion, column_indexes: list[int], is_inner: bool
+) -> Indexes:
+    """Return the slots whose matches may differ. A segment that both versions have refers to no newer one."""
+    slot_count = min(len(old.slot_keys[0]), len(new.slot_keys[0]))
+    pairs = [(old.has_row, new.has_row)] * is_inner
+    for index in column_indexes:
+        old_values, new_values = old.encodings[index].dictionary, new.encodings[index].dictionary
+        assert old_values is not None and new_values is not None
+        length = min(len(old_values), len(new_values))
+        if (
+            old_values is not new_values
+            and not compare_arrays(old_values[:length], new_values[:length]).all()
+        ):
+            return np.arange(slot_count)
+        pairs.append((old.codes[index], new.codes[index]))
+    entries = slice(1, 1 + slot_count)
+    parts = [np.flatnonzero(left[entries] != right[entries]) for left, right in pairs if left is not right]
+    parts += [matches.slots for item in (old, new) for matches in item.further_matches[:1]]
+    slots = np.unique(np.concatenate([np.empty(0, np.int64), *parts]))
+    return slots[slots < slot_count]
+
+
+def _find_rows(
+    version: TableVersion, selection: BlockSelection, dimension_index: int, slots: Indexes
+) -> list[Indexes]:
+    """Return the addresses of the live rows of `selection` that have one of `slots`."""
+    slot_index = version.get_slot_index(dimension_index)
+    if selection.is_large:
+        index, words = slot_index, slots
+        names, keys = (
+            version.view.dimensions[dimension_index].fact_columns,
+            version.dimensions[dimension_index],
+        )
+        key_index = [column.name for column in version.view.fact.columns].index(names[0])
+        if (
+            len(names) == 1
+            and keys.slot_keys[0].type == version.fact.encodings[key_index].arrow_type == pa.int64()
+        ):
+            # Lookups by this key use the same index.
+            if (key_words := encode_words(keys.slot_keys[0].take(slots))) is not None:
+                index, words = key_index, key_words
+        selection = selection.select_values(version.fact, index, words)
+    slot = Operand(Opcode.LOAD, (), (slot_index, 0), "BIGINT")
+    program = Program([Filter(build_member_test(slot, slots))], {})
+    program.add_outputs([ADDRESS])
+    tasks = split_tasks(program, selection, version.fact.deleted_rows, 1)
+    return [addresses for [addresses] in emit_words(tasks, (1, _BATCH_ROW_COUNT))]
+
+
+def _subtract_rows(
+    version: TableVersion,
+    other: TableVersion,
+    selection: BlockSelection,
+    is_shared: np.ndarray,
+    addresses: Indexes,
+) -> RowSubset:
+    """Return the live rows of `selection` that `other` lacks, or that are among the sorted `addresses`."""
+    own_rows, other_rows = version.fact.deleted_rows, other.fact.deleted_rows
+    page_table = np.zeros(len(own_rows.page_table), np.int32)
+    pages = np.empty((len(selection.blocks) + 2, _PAGE_WORD_COUNT), np.int64)
+    row_counts = np.zeros(len(selection.blocks), np.int64)
+    _subtract_pages(
+        selection.blocks,
+        is_shared,
+        addresses,
+        (own_rows.page_table, own_rows.pages.view(np.int64)),
+        (other_rows.page_table, other_rows.pages.view(np.int64)),
+        (page_table, pages),
+        row_counts,
+    )
+    deleted_rows = DeletedRows(page_table, pages.view(np.uint8))
+    return RowSubset(selection.filter_blocks(row_counts > 0), deleted_rows, int(row_counts.sum()))
+
+
+@numba.njit(cache=True, nogil=True)
+def _subtract_pages(
+    blocks: np.ndarray,
+    is_shared: np.ndarray,
+    addresses: np.ndarray,
+    own: tuple[np.ndarray, np.ndarray],
+    other: tuple[np.ndarray, np.ndarray],
+    result: tuple[np.ndarray, np.ndarray],
+    row_counts: np.ndarray,
+) -> None:
+    """Each pair is a page table and its pages. `row_counts` gets a bound on the rows of each of `blocks`."""
+    page_table, pages = result
+    pages[0], page_count, next_index = 0, 1, 0
+    has_one_heap = own[1].ctypes.data == other[1].ctypes.data
+    for index, block in enumerate(blocks):
+        while next_index < len(addresses) and addresses[next_index] < block * BLOCK_ROW_COUNT:
+            next_index += 1
+        end = (block + 1) * BLOCK_ROW_COUNT
+        has_addresses = next_index < len(addresses) and addresses[next_index] < end
+        own_page, row_count = own[0][block], 0
+        if is_shared[block // BLOCKS_PER_SEGMENT]:
+            other_page = other[0][block]
+            if own_page == other_page and (has_one_heap or own_page == 0) and not has_addresses:
+                continue
+            for word in range(_PAGE_WORD_COUNT):
+                pages[page_count, word] = ~other[1][other_page, word]
+            while next_index < len(addresses) and addresses[next_index] < end:
+                row = addresses[next_index] % BLOCK_ROW_COUNT
+                pages[page_count, row >> 6] &= ~(1 << (row & 63))
+                next_index += 1
+        elif own_page == 0:
+            row_counts[index] = BLOCK_ROW_COUNT
+            continue
+        else:
+            pages[page_count] = 0
+        for word in range(_PAGE_WORD_COUNT):
+            pages[page_count, word] |= own[1][own_page, word]
+            row_count += count_bits(~pages[page_count, word])
+        if row_count:
+            page_table[block], row_counts[index] = page_count, row_count
+            page_count += 1

@@ -1,0 +1,129 @@
+"""Maintained results through a gateway: what is kept, what it costs, and values that subtraction would damage."""
+
+import gc
+import weakref
+
+import duckdb
+import psycopg
+import pytest
+
+from crossfeed.serving.maintained import registry
+from crossfeed.serving.scan.deltas import compute_delta
+from crossfeed.serving.shortcuts import Shortcuts
+from tests.serving.gateway import Gateway, apply_delta, build_keys, build_status, load_view
+
+ROWS_SQL = """
+    SELECT i AS id, i % 3 AS kind, (i % 1000 / 8)::DOUBLE AS weight, (i % 97)::INTEGER AS quantity,
+        TIMESTAMPTZ '2024-01-01 00:00Z' + to_minutes(i) AS created_at
+    FROM range({0}, {1}) t(i)
+"""
+
+
+@pytest.fixture
+def gateway(tmp_path):
+    with Gateway(tmp_path) as gateway:
+        load_view(gateway.database, "events", ROWS_SQL.format(0, 20_000))
+        yield gateway
+
+
+def get_version(gateway):
+    return gateway.database.get_latest_views()["events"].table
+
+
+def replace_row(gateway, row_id, outputs="id AS id"):
+    sql = (
+        f"SELECT id AS a, 0::BIGINT AS b, * REPLACE ({outputs}) FROM ({ROWS_SQL.format(row_id, row_id + 1)})"
+    )
+    status = build_status("events", get_version(gateway).sequence + 1)
+    apply_delta(gateway.database, status, build_keys([row_id]), [duckdb.sql(sql).to_arrow_table()])
+
+
+def explain_scan(connection, sql):
+    return connection.execute(f"EXPLAIN {sql}").fetchone()[0]
+
+
+def warm_up(gateway, connection, sql):
+    for row_id in range(100, 104):
+        replace_row(gateway, row_id)
+        rows = connection.execute(sql).fetchall()
+    assert "from a maintained result" in explain_scan(connection, sql)
+    return rows
+
+
+@pytest.mark.parametrize("value", ["1e30", "1e15", "'NaN'", "'Infinity'", "1e-300"])
+def test_removed_double_leaves_no_trace_in_a_sum(gateway, value):
+    sql = "SELECT kind, sum(weight) FROM events GROUP BY 1 ORDER BY 1"
+    with gateway.connect() as connection:
+        expected_rows = warm_up(gateway, connection, sql)
+        replace_row(gateway, 7, f"{value}::DOUBLE AS weight")
+        [_, (_, total), _] = connection.execute(sql).fetchall()
+        expected_total = expected_rows[1][1] - 7 / 8 + float(value.strip("'"))
+        assert total == pytest.approx(expected_total, rel=1e-14, nan_ok=True)
+        replace_row(gateway, 7)
+        assert connection.execute(sql).fetchall() == expected_rows
+
+
+def test_error_in_a_changed_row_fails_the_query_until_it_is_corrected(gateway):
+    sql = "SELECT sum(quantity * 1000) FROM events"
+    with gateway.connect() as connection:
+        expected_rows = warm_up(gateway, connection, sql)
+        replace_row(gateway, 7, "2000000000 AS quantity")
+        with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+            connection.execute(sql)
+        replace_row(gateway, 7)
+        assert connection.execute(sql).fetchall() == expected_rows
+
+
+def test_open_transaction_reads_its_own_version_from_a_later_result(gateway):
+    sql = "SELECT max(quantity), count(DISTINCT quantity), sum(quantity) FROM events"
+    with gateway.connect() as connection, gateway.connect() as reader, reader.transaction():
+        expected_rows = warm_up(gateway, connection, sql)
+        reader.execute("SELECT 1 FROM events LIMIT 1")
+        replace_row(gateway, 7, "500 AS quantity")
+        assert connection.execute(sql).fetchall() == [(500, 98, expected_rows[0][2] + 493)]
+        assert reader.execute(f"{sql} HAVING true").fetchall() == expected_rows
+        assert "from a maintained result" in explain_scan(reader, sql)
+
+
+def test_moving_time_range_is_answered_from_a_rollup(gateway, tmp_path):
+    sql = "SELECT kind, sum(quantity) FROM events WHERE created_at > '2024-01-02 03:{}' GROUP BY 1 ORDER BY 1"
+    with gateway.connect() as connection:
+        for minute in range(10, 16):
+            replace_row(gateway, 5000 + minute, "1 AS quantity")
+            gateway.context.shortcuts = Shortcuts()
+            rows = connection.execute(sql.format(minute)).fetchall()
+            gateway.context.shortcuts = Shortcuts(maintains_results=False)
+            assert connection.execute(f"{sql.format(minute)} LIMIT 9").fetchall() == rows
+        gateway.context.shortcuts = Shortcuts()
+        assert "from a rollup" in explain_scan(connection, sql.format(30))
+
+
+def test_delta_has_only_the_changed_rows(gateway):
+    old = get_version(gateway)
+    replace_row(gateway, 7)
+    delta = compute_delta(old, get_version(gateway))
+    assert delta.removed.max_row_count == 1
+    assert len(delta.removed.selection.blocks) == len(delta.added.selection.blocks) == 1
+
+
+def test_results_stay_within_their_budget(tmp_path):
+    with Gateway(tmp_path, max_resident_bytes=800_000) as gateway, gateway.connect() as connection:
+        load_view(gateway.database, "events", ROWS_SQL.format(0, 20_000))
+        sql = "SELECT quantity, max(weight) FROM events WHERE id > {} GROUP BY 1"
+        for number in range(60):
+            connection.execute(f"{sql.format(0)} LIMIT {100 + number}")
+            connection.execute(sql.format(number))
+        results = get_version(gateway).results
+        assert 50_000 < results._byte_count <= 100_000
+        assert "from a maintained result" in explain_scan(connection, sql.format(0))
+
+
+def test_unread_result_releases_its_version(gateway, monkeypatch):
+    with gateway.connect() as connection:
+        warm_up(gateway, connection, "SELECT count(*) FROM events")
+    pinned = [weakref.ref(version) for version in get_version(gateway).results.pinned_versions.values()]
+    monkeypatch.setattr(registry, "_MAX_CHANGED_SHARE", 0.001)
+    for row_id in range(40):
+        replace_row(gateway, row_id)
+    gc.collect()
+    assert [reference() for reference in pinned] == [None]
