@@ -45,7 +45,7 @@ def compile_serving_kernels(database: QueryDatabase) -> None:
     groups = Groups.from_table(scan.aggregate_rows([number], measures), measures)
     multisets = combine_groups(measures, groups, groups).groups.columns[1]
     assert isinstance(multisets, Multisets)
-    multisets.read_ranks(numbers[:0], numbers[:0])
+    multisets.read_ranks(np.empty(0, np.int64), np.empty(0, np.int64))
     compute_delta(version, version)
     numerics = pa.array(["1"], pa.large_string())
     build_sort_keys(round_numerics(divide_numerics(numerics, numerics), pa.array([0], pa.int32())))
@@ -53,5 +53,7 @@ def compile_serving_kernels(database: QueryDatabase) -> None:
     kernel.merge_states(matrix, matrix, vector, (0, 0, 0))
     pruning.probe_block_indexes(matrix, vector, np.empty(0, np.bool_))
     kernel.build_word_set(vector)
-    text_search.search_ranges((0, 4), 0, vector, vector, np.empty(0, np.uint8), (True, True, True), np.empty(0, np.uint8))
+    text_search.search_ranges(
+        (0, 4), 0, vector, vector, np.empty(0, np.uint8), (True, True, True), np.empty(0, np.uint8)
+    )
     kernel.add_bits(vector, vector)

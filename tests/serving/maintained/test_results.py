@@ -1,4 +1,4 @@
-"""Maintained results through a gateway: what is kept, what it costs, and values that subtraction would damage."""
+"""Maintained results through a gateway: what is kept, and values that subtraction would damage."""
 
 import gc
 import weakref

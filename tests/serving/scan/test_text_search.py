@@ -12,9 +12,10 @@ from tests.serving.gateway import Gateway, load_view
 from tests.serving.store.reference import ComparedTable, build_relation
 
 PIECES = "['a', 'A', 'k', 'K', '\u212a', 'i', '\u0130', '\u0131', 'é', '`', '@', '', '1']"
+PIECE_LIST = f"[{PIECES}[1 + (hash(i, n) % 13)::INT] for n in range(i % 7)]"
 # Each is stored in another form: dense, ASCII, sparse and hexadecimal.
 TEXT_SQL = {
-    "dense": f"if(i % 11 = 0, NULL, array_to_string([{PIECES}[1 + (hash(i, n) % 13)::INT] for n in range(i % 7)], ''))",
+    "dense": f"if(i % 11 = 0, NULL, array_to_string({PIECE_LIST}, ''))",
     "plain": "array_to_string([['a', 'K', 'i', '1'][1 + (hash(i, n) % 4)::INT] for n in range(i % 9)], '')",
     "sparse": f"if(i % 5 = 0, {PIECES}[1 + i % 13] || 'k' || i, NULL)",
     "hexadecimal": "md5(i::VARCHAR)[:6]",
@@ -29,14 +30,28 @@ def limit_dictionaries(monkeypatch):
 def test_search_equals_like(context, pool):
     relation = build_relation("fact", 1, **dict.fromkeys(TEXT_SQL, "VARCHAR"))
     table, generator = ComparedTable(context, pool, StoredView(relation, ())), random.Random(1)
-    for start, end, condition in [(0, 30, "false"), (30, 3000, "false"), (3000, 6000, "id0 > 30 AND id0 % 20 > 0")]:
-        table.change_rows("fact", condition, f"SELECT i, {', '.join(TEXT_SQL.values())} FROM range({start}, {end}) t(i)")
+    for start, end, condition in [
+        (0, 30, "false"),
+        (30, 3000, "false"),
+        (3000, 6000, "id0 > 30 AND id0 % 20 > 0"),
+    ]:
+        table.change_rows(
+            "fact", condition, f"SELECT i, {', '.join(TEXT_SQL.values())} FROM range({start}, {end}) t(i)"
+        )
     for _ in range(150):
         function = generator.choice(["", "lower"])
-        needle = "".join(generator.choices("aki1`A" + "é\u212a" * (not function), k=generator.choice([1, 2, 2, 3])))
+        needle = "".join(
+            generator.choices("aki1`A" + "é\u212a" * (not function), k=generator.choice([1, 2, 2, 3]))
+        )
         pattern, column = generator.choice(["x", "x%", "%x", "%x%", "%x%"]), generator.choice(list(TEXT_SQL))
         template = f"{function}({{0}}) LIKE '{pattern.replace('x', needle)}'"
-        search = Call(template, (InputColumn(0, column),), "SEARCH", sql_type="BOOLEAN", texts=(needle, pattern, function))
+        search = Call(
+            template,
+            (InputColumn(0, column),),
+            "SEARCH",
+            sql_type="BOOLEAN",
+            texts=(needle, pattern, function),
+        )
         condition = generator.choice([search, Call("NOT {0}", (search,), "NOT")])
         assert not table.check_rows([condition]).residual_indexes
 

@@ -1,5 +1,6 @@
 """The groups of a scan as integers, to which those of other rows can be added or from which subtracted."""
 
+import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Any, NamedTuple, TypeAlias
@@ -88,7 +89,7 @@ class Groups:
     def select_groups(
         self, rows: Indexes, key_indexes: Sequence[int], column_indexes: Sequence[int]
     ) -> "Groups":
-        """Without all keys, a key can occur several times. `combine_groups` accepts that of sums and counts."""
+        """Without all keys, a key can repeat. `combine_groups` accepts that for sums and counts."""
         return Groups(
             np.ascontiguousarray(self.keys.take(rows, 0)[:, key_indexes]),
             tuple(self.encodings[index] for index in key_indexes),
@@ -128,7 +129,8 @@ def combine_groups(
     """Return the groups of the rows of `base` and `added`, less those of `removed`, which `base` has."""
     parts = [(part, sign) for part, sign in ((added, 1), (removed, -1)) if part is not None]
     located, indexes = _locate_groups(base, [part for part, _ in parts])
-    group_count, columns = len(located), []
+    group_count = len(located)
+    columns: list[Column] = []
     is_stale = np.zeros(group_count, np.bool_)
     for index, (measure, column) in enumerate(zip(measures, base.columns, strict=True)):
         if isinstance(column, Multisets):
@@ -153,7 +155,7 @@ def combine_groups(
                     result.reshape(group_count, column.ndim), rows, terms.reshape(-1, column.ndim), sign
                 )
         if is_extremum:
-            is_empty = columns[0] == 0
+            is_empty = np.asarray(columns[0]) == 0
             result[is_empty] = NULL_WORD
             is_stale |= lost & ~is_empty
         columns.append(result)
@@ -188,7 +190,7 @@ def _locate_groups(base: Groups, parts: Sequence[Groups]) -> tuple[Groups, list[
         position, group_count = _assign_groups(keys, position, len(keys), group_count, buckets, indexes)
     keys = keys[:group_count] if 4 * group_count > 3 * len(keys) else keys[:group_count].copy()
     located = Groups(keys, tuple(encodings), (), (), buckets)
-    return located, [indexes[start:end] for start, end in zip(ends[:-1], ends[1:], strict=True)]
+    return located, [indexes[start:end] for start, end in itertools.pairwise(ends)]
 
 
 def _build_buckets(keys: Words, group_count: int, spare_count: int = 8) -> np.ndarray:

@@ -121,6 +121,6 @@ class MeasureList:
 
 
 def _convert_sums(sums: np.ndarray) -> np.ndarray:
-    """Return integers of 128 bits as `longdouble`. Those of 64 bits stay exact where it has that precision."""
+    """Return integers of 128 bits as `longdouble`. On x86, those of 64 bits stay exact."""
     low, high = sums.T
     return np.ldexp((high - (low >> 63)).astype(np.longdouble), 64) + low.astype(np.longdouble)

@@ -12,6 +12,8 @@ from collections.abc import Hashable
 from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+import numpy as np
+
 from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.sharing import SharedObject, republish
 
@@ -41,7 +43,7 @@ class Request(NamedTuple):
         keys: With `measures`, what a result must have. The items are digests.
         is_exact: Whether a result must have no other keys, and `measures` in this order.
         min_use_count: The number of scans from which a result is worth building.
-        measure_data: The definition of each of `measures`, for a reader that builds a rollup for many queries.
+        measure_data: The definition of each of `measures`, so that one rollup can have those of many scans.
     """
 
     signature: bytes
@@ -227,7 +229,7 @@ class ResultRegistry(SharedObject):
         return version and replace(version, fact=replace(version.fact), results=None)
 
     def _find_first_kept_sequence(self, latest: "TableVersion") -> int:
-        """Return the earliest version from which a delta is small, and up to which the pins fit the budget."""
+        """Return the earliest version from which the delta is small and the pins fit the budget."""
         max_bytes = self._max_bytes - sum(peer._pinned_byte_count for peer in self._peers if peer is not self)
         segments, arrays, first_sequence = set(latest.fact.segments), _list_arrays(latest), latest.sequence
         self._pinned_byte_count = byte_count = 0
@@ -264,6 +266,6 @@ def _get_rollup_signature(result: StoredResult) -> bytes | None:
 
 def _list_arrays(version: "TableVersion") -> dict[int, int]:
     """Return the sizes of the arrays that `version` has besides its segments, by address."""
-    arrays = [*version.fact.deleted_rows]
+    arrays: list[np.ndarray] = [*version.fact.deleted_rows]
     arrays += (array for dimension in version.dimensions for array in (dimension.has_row, *dimension.codes))
     return {array.ctypes.data: array.nbytes for array in arrays}

@@ -1,8 +1,8 @@
 """Answers scans that differ in their literals, or in their range of time, from one *rollup*.
 
 A rollup is a maintained result with fewer conditions and more keys than the scan. A condition on one column
-with few values is *lifted*: the column becomes a key, and the condition selects groups. A range of a timestamp
-is lifted to its UTC day. The rollup then covers the whole days, and a scan reads the rest of the range.
+with few values is *lifted*: the column becomes a key, and the condition selects groups. A range of a
+timestamp is lifted to its UTC day. The rollup then covers the whole days, and a scan reads the rest.
 """
 
 from collections.abc import Callable, Sequence
@@ -125,7 +125,7 @@ class RollupUse(NamedTuple):
 def plan_rollup_use(
     plan: ScanPlan, keys: tuple[Value, ...], measures: tuple[Aggregate, ...]
 ) -> RollupUse | None:
-    """Return None if no rollup would be small. Extrema and multisets are too costly to keep for each group."""
+    """Return None if no rollup would be small. Extrema and multisets cost too much for each group."""
     compiler = plan.compiler
     if any(item.function not in ("count", "sum") for item in measures):
         return None

@@ -226,7 +226,9 @@ class Compiler:
         if (index := get_fact_index(self._version, call.arguments[0])) is None:
             raise UnsupportedError
         (needle, pattern, function), encoding = call.texts, self._version.fact.encodings[index]
-        search = TextSearch(index, encoding, needle.encode(), bool(function), pattern[0] == "x", pattern[-1] == "x")
+        search = TextSearch(
+            index, encoding, needle.encode(), bool(function), pattern[0] == "x", pattern[-1] == "x"
+        )
         return Operand(Opcode.LOAD, search=search)
 
     def _tabulate_call(self, call: Call, inputs: Sequence[Value]) -> Operand:

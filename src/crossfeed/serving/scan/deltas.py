@@ -118,18 +118,12 @@ def _find_rows(
     slot_index = version.get_slot_index(dimension_index)
     if selection.is_large:
         index, words = slot_index, slots
-        names, keys = (
-            version.view.dimensions[dimension_index].fact_columns,
-            version.dimensions[dimension_index],
-        )
-        key_index = [column.name for column in version.view.fact.columns].index(names[0])
-        if (
-            len(names) == 1
-            and keys.slot_keys[0].type == version.fact.encodings[key_index].arrow_type == pa.int64()
-        ):
-            # Lookups by this key use the same index.
-            if (key_words := encode_words(keys.slot_keys[0].take(slots))) is not None:
-                index, words = key_index, key_words
+        [name, *other_names] = version.view.dimensions[dimension_index].fact_columns
+        key_index = [column.name for column in version.view.fact.columns].index(name)
+        keys = version.dimensions[dimension_index].slot_keys[0].take(slots)
+        is_plain = not other_names and keys.type == version.fact.encodings[key_index].arrow_type == pa.int64()
+        if is_plain and (key_words := encode_words(keys)) is not None:
+            index, words = key_index, key_words  # Lookups by this key use the same index.
         selection = selection.select_values(version.fact, index, words)
     slot = Operand(Opcode.LOAD, (), (slot_index, 0), "BIGINT")
     program = Program([Filter(build_member_test(slot, slots))], {})

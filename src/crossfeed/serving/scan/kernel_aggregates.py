@@ -103,7 +103,7 @@ class AggregateLowering:
         raise UnsupportedError
 
     def finish_groups(self, groups: pa.Table) -> pa.Table:
-        """Add the derived columns. Raises UnsupportedError if a row has an error, which DuckDB must report."""
+        """Add the derived columns. Raises UnsupportedError if a row has an error, for DuckDB to report."""
         indexes = (self._first_index + list(self.aggregates).index(guard) for guard in self._guards)
         if any(pc.any(groups.column(index)).as_py() for index in indexes):
             raise UnsupportedError
@@ -162,7 +162,7 @@ def _apply_filter(value: Value, condition: Value | None, sql_type: str) -> Value
 
 
 def _compute_variances(name: str, counts: np.ndarray, sums: np.ndarray, squares: np.ndarray) -> pa.Array:
-    """Raises UnsupportedError if the subtraction cancels over three digits of a group. DuckDB's method does not."""
+    """Raises UnsupportedError if the subtraction cancels over three digits. DuckDB's does not."""
     correction, is_root = _VARIANCE_FORMS[name]
     with np.errstate(all="ignore"):
         spreads = np.where(counts > 1, squares - sums * (sums / counts), 0)

@@ -61,8 +61,9 @@ class Aggregate(msgspec.Struct, frozen=True):
     | `quantile_disc`, `quantile_lower`, `quantile_upper` | The argument's |
     | `value_counts` | A list of the distinct `word`s in ascending order, each with its `count` |
 
-    `quantile_lower` and `quantile_upper` are the values at the floor and the ceiling of the index `(count - 1) * fraction` in
-    ascending order. `is_summarized` replaces a distinct count or a quantile by one of `summaries`.
+    `quantile_lower` and `quantile_upper` are the values at the floor and the ceiling of the index
+    `(count - 1) * fraction` in ascending order. `is_summarized` replaces a distinct count or a quantile by
+    one of `summaries`.
     """
 
     function: Literal[

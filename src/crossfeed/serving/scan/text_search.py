@@ -1,6 +1,6 @@
 """Searches for a literal in a text column that has no dictionary, directly in the stored bytes.
 
-The result is a column of flags that the kernel loads like a stored one. It is computed for each task's blocks.
+The result is a column of flags that the kernel loads like a stored one. Each task computes its part.
 """
 
 from typing import Any, NamedTuple
@@ -36,11 +36,14 @@ class TextSearch(NamedTuple):
     is_suffix: bool
 
     def compute_flags(self, segment: ColumnSegment, blocks: Indexes, deleted_rows: DeletedRows) -> np.ndarray:
-        """Return a byte for each row: 0 for NULL, or 1 plus the result. Only live rows of `blocks` have one."""
+        """Return a byte for each row: 0 for NULL, or 1 plus the result. Only live rows of `blocks` count."""
         blocks = blocks[blocks // BLOCKS_PER_SEGMENT == segment.number]
         starts = blocks % BLOCKS_PER_SEGMENT * BLOCK_ROW_COUNT
         ends = np.minimum(starts + BLOCK_ROW_COUNT, segment.row_count)
-        flags, chunk = np.zeros(segment.row_count + _PADDING_SIZE, np.uint8), segment.chunks[self.column_index]
+        flags, chunk = (
+            np.zeros(segment.row_count + _PADDING_SIZE, np.uint8),
+            segment.chunks[self.column_index],
+        )
         array, pages = chunk.buffer.load_array()[0], deleted_rows.pages[deleted_rows.page_table[blocks]]
         is_dense = np.bitwise_count(~pages.view(np.uint64)).sum() >= _MIN_DENSE_SHARE * (ends - starts).sum()
         if is_dense and array.type in (pa.string(), pa.large_string()):
@@ -58,7 +61,10 @@ class TextSearch(NamedTuple):
         _, offset_buffer, data = array.buffers()
         width = 8 if array.type == pa.large_string() else 4
         offsets = (offset_buffer.address + width * array.offset, width)
-        needle, options = np.array(list(self.needle), np.uint8), (self.folds_case, self.is_prefix, self.is_suffix)
+        needle, options = (
+            np.array(list(self.needle), np.uint8),
+            (self.folds_case, self.is_prefix, self.is_suffix),
+        )
         search_ranges(offsets, data.address if data else 0, starts, ends, needle, options, flags)
         if array.null_count:
             flags[: len(array)] *= get_validity(array)
@@ -106,7 +112,7 @@ def _match_row(data: Any, start: int, end: int, needle: np.ndarray, options: tup
 
 @numba.njit
 def _mark_candidates(address: int, length: int, needle: np.ndarray, marks: Any) -> bool:
-    """Mark where the first, the middle and the last byte fit in any case. Return whether all bytes are ASCII."""
+    """Mark where the first, middle and last bytes match in any case. Return whether all are ASCII."""
     middle, last = len(needle) // 2, len(needle) - 1
     firsts, middles = as_pointer(address, np.uint8), as_pointer(address + middle, np.uint8)
     lasts, case_bit = as_pointer(address + last, np.uint8), np.uint8(32)
@@ -150,8 +156,14 @@ def search_ranges(
             if not is_by_row:
                 if len(marks) < length + 8:
                     marks = np.empty(2 * length + 8, np.uint8)
-                is_ascii = _mark_candidates(data_address + first, length, needle, as_pointer(get_address(marks), np.uint8))
-                is_by_row = folds_case and not is_ascii and _has_special_capital(as_pointer(data_address + first, np.uint8), length)
+                is_ascii = _mark_candidates(
+                    data_address + first, length, needle, as_pointer(get_address(marks), np.uint8)
+                )
+                is_by_row = (
+                    folds_case
+                    and not is_ascii
+                    and _has_special_capital(as_pointer(data_address + first, np.uint8), length)
+                )
             if is_by_row:
                 for index in range(row, end_row):
                     start, end = _get_offset(offsets, index), _get_offset(offsets, index + 1)

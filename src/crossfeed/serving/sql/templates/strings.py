@@ -1,7 +1,6 @@
 """Templates for text and `bytea`."""
 
 import re
-
 from typing import NamedTuple
 
 from crossfeed.model.types import quote_literal
