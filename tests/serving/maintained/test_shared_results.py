@@ -45,7 +45,7 @@ def test_result_of_one_reader_answers_the_others_after_changes(tmp_path):
             source.execute(change)
             [(position,)] = source.execute("SELECT pg_current_wal_lsn()::text").fetchall()
             connection = connections[index % len(connections)]
-            connection.execute("SELECT crossfeed.wait_for('sales', 'shop', %s)", [position])
+            connection.execute("SELECT crossfeed.wait_for('shop', %s)", [position])
             for sql in QUERIES:
                 expected_rows = source.execute(sql.format(f"({JOIN_SQL.format('')}) sales")).fetchall()
                 assert connection.execute(sql.format("sales")).fetchall() == expected_rows
