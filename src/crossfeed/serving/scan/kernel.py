@@ -12,6 +12,7 @@ from enum import IntEnum, auto
 from typing import Any
 
 import numba
+from llvmlite import ir
 import numpy as np
 from numba import types
 from numba.cpython.unsafe.numbers import trailing_zeros
@@ -30,7 +31,8 @@ HIGH_LIMB_EXPONENT, LOW_LIMB_EXPONENT = 10, 72
 ROUNDING_MODES = ("trunc", "floor", "ceil", "round")
 _BYTES_BY_BITS = (1 - np.unpackbits(np.arange(256, dtype=np.uint8), bitorder="little")).view(np.int64)
 _SET_BIT_INDEXES = np.argsort(_BYTES_BY_BITS.view(np.uint8).reshape(256, 8), kind="stable")
-_POSITION_WORDS_BY_BITS = _SET_BIT_INDEXES.astype(np.uint16).view(np.int64)
+POSITIONS_BY_BITS = _SET_BIT_INDEXES.astype(np.uint16)
+_POSITION_WORDS_BY_BITS = POSITIONS_BY_BITS.view(np.int64)
 _POSITION_WORD_STEP = 0x0008000800080008
 _COUNTS_BY_BITS = np.bitwise_count(np.arange(256))
 _BYTES_TO_BITS_FACTOR = 0x0102040810204080  # Moves the low bit of each byte to the highest byte.
@@ -86,6 +88,7 @@ class Opcode(IntEnum):
     ACCUMULATE = auto()  # Adds the first q of a, b and c to the elements from p on, modulo 2**64.
     SUM_DOUBLES = auto()  # This and the next update element p, and ignore NULLs.
     MAXIMUM = auto()  # Of a * q, minus NULL_WORD and unsigned, so that a new state stands for NULL.
+    CALL = auto()  # Replaces the next q instructions by the `native` function in column p, if there is one.
 
 
 class Counter(IntEnum):
@@ -102,6 +105,16 @@ def _or_atomically(typing_context: Any, pointer: Any, word: Any) -> Any:
         builder.atomic_rmw("or", *arguments, "monotonic")
 
     return types.void(pointer, types.int64), generate
+
+
+@intrinsic
+def _call_function(typing_context: Any, address: Any, words: Any) -> Any:
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        function_type = ir.FunctionType(arguments[0].type, [arguments[0].type] * len(words))
+        values = [builder.extract_value(arguments[1], index) for index in range(len(words))]
+        return builder.call(builder.inttoptr(arguments[0], function_type.as_pointer()), values)
+
+    return types.int64(types.int64, types.UniTuple(types.int64, len(words))), generate
 
 
 @intrinsic
@@ -467,6 +480,15 @@ def _compact(
     return kept_count
 
 
+@numba.njit(inline="always")
+def _is_zone_inside(program: np.ndarray, index: int, descriptors: Any, block: int) -> bool:
+    """Return whether the instruction at `index` is a `SKIP_INSIDE` that applies."""
+    if program[index, 0] != Opcode.SKIP_INSIDE or not descriptors[4 * program[index + 1, 5] + 3]:
+        return False
+    zone = as_pointer(descriptors[4 * program[index + 1, 5] + 3] + 16 * (block % BLOCKS_PER_SEGMENT), np.int64)
+    return bool(program[index, 5] <= zone[0] and zone[1] <= program[index, 6])
+
+
 @numba.njit(cache=True, nogil=True)
 def run_program(
     program: np.ndarray,
@@ -519,8 +541,10 @@ def run_program(
             live_count = _list_live_rows(as_pointer(page_address, np.int64), positions, mask, count)
         if live_count >= 0:
             count, is_dense, has_masked_rows = live_count, False, False
-        for index in range(PAGE_SIZE if is_dense else 0):
-            mask_words[index] = _BYTES_BY_BITS[page[index]]
+        # The mask is filled only for the interpreter. Until then it stands for the page, or for all rows.
+        has_mask, is_filtered = not is_dense, False
+        descriptors_address = get_address(columns) + segment * columns.strides[0]
+        descriptors = as_pointer(descriptors_address, np.int64)
         is_sequential = blocks[min(counters[Counter.NEXT_BLOCK.value], len(blocks) - 1)] == block + 1
         while next_index < len(program) and count:
             instruction = as_pointer(get_address(program) + next_index * program.strides[0], np.int64)
@@ -532,9 +556,36 @@ def run_program(
             b = as_pointer(scratch + instruction[3] * register_size, np.int64)
             c = as_pointer(scratch + instruction[4] * register_size, np.int64)
             state_address = get_address(states) + 8 * p
-            if opcode == Opcode.LOAD:
-                address = get_address(columns) + segment * columns.strides[0] + p * columns.strides[1]
-                column = as_pointer(address, np.int64)
+            function, has_vectors = 0, False
+            if opcode == Opcode.CALL:
+                if _is_zone_inside(program, next_index, descriptors, block):
+                    next_index += q
+                    continue
+                is_whole = is_dense and not is_filtered and count == BLOCK_ROW_COUNT
+                has_vectors = is_whole and descriptors[4 * p] != 0
+                function = descriptors[4 * p + (0 if has_vectors else 1)]
+                if not function:
+                    continue
+            if not has_mask and (not function or (has_masked_rows and not has_vectors)):
+                for index in range(PAGE_SIZE):
+                    mask_words[index] = _BYTES_BY_BITS[page[index] if is_dense else 0]
+                has_mask = True
+            if function:
+                if has_masked_rows and not has_vectors:
+                    count = _compact(mask_address, positions_address, is_dense, out_address, count)
+                elif is_dense and not has_vectors:
+                    for row in range(count):
+                        positions[row] = row
+                target, stride = get_address(states), states.strides[0]
+                if len(output):
+                    target, stride = get_address(output) + 8 * output_count, output.strides[0]
+                source = page_address if has_vectors else positions_address
+                rows = (block * BLOCK_ROW_COUNT, count, source, positions_address)
+                count = _call_function(function, (descriptors[4 * p + 2], descriptors_address, *rows, target, stride))
+                is_dense = has_masked_rows = has_mask = False
+                next_index += q
+            elif opcode == Opcode.LOAD:
+                column = as_pointer(descriptors_address + p * columns.strides[1], np.int64)
                 unpack_block(column, start, positions, is_dense, out, count)
                 # The hardware does not prefetch past the end of a block while other instructions run.
                 size = abs(column[1]) * BLOCK_ROW_COUNT
@@ -556,10 +607,7 @@ def run_program(
             elif opcode <= Opcode.IF:
                 _compute(opcode, out, a, b, c, p, q, count)
             elif opcode == Opcode.SKIP_INSIDE:
-                address = columns[segment, program[next_index, 5], 3]
-                if address:
-                    zone = as_pointer(address + 16 * (block % BLOCKS_PER_SEGMENT), np.int64)
-                    next_index += 2 if p <= zone[0] and zone[1] <= q else 0
+                next_index += 2 if _is_zone_inside(program, next_index - 1, descriptors, block) else 0
             elif opcode == Opcode.SKIP_CONSTANT:
                 address = columns[segment, program[next_index, 5], 3]
                 zone = as_pointer(address + 16 * (block % BLOCKS_PER_SEGMENT), np.int64)
@@ -573,7 +621,7 @@ def run_program(
                 for row in range(count):
                     mask[row] &= np.uint8((p <= a[row]) & (a[row] <= q))
                     kept_count += mask[row]
-                has_masked_rows = kept_count < count
+                has_masked_rows, is_filtered = kept_count < count, True
                 if kept_count < _MAX_COMPACTED_SHARE * count:
                     count = (
                         _compact(mask_address, positions_address, is_dense, out_address, count)
