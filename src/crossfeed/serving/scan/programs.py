@@ -10,6 +10,7 @@ import numpy as np
 from crossfeed.columnar.arrays import Indexes
 from crossfeed.serving.scan.kernel import SCRATCH_REGISTER_COUNT, Counter, Opcode, run_program
 from crossfeed.serving.scan.native import stages
+from crossfeed.serving.scan.native.functions import is_supported
 from crossfeed.serving.scan.native.stages import Stage, add_calls, add_functions
 from crossfeed.serving.scan.operands import Operand
 from crossfeed.serving.scan.pruning import BlockSelection
@@ -117,7 +118,7 @@ class Program:
             free_registers += [
                 rows[item][1] for item in {*inputs, index} if last_reads.get(item, item) == index
             ]
-        if is_compiled:
+        if is_compiled and is_supported():
             rows, self.stages = add_calls(rows, self._tables, len(self.columns))
         return np.array(rows, np.int64).reshape(-1, 7), np.array(self._tables, np.int64).reshape(-1, 4)
 
@@ -190,7 +191,9 @@ class Task(NamedTuple):
                 )
         columns = np.array(descriptors, np.int64).reshape(len(segments), len(program.columns), 4)
         if program.stages:
-            columns = add_functions(program.stages, columns, np.diff(self.selection.find_segment_starts()), arrays)
+            columns = add_functions(
+                program.stages, columns, np.diff(self.selection.find_segment_starts()), arrays
+            )
         sizes = np.array([(segment.number, segment.row_count) for segment in segments], np.int64)
         registers = allocate_aligned(program.register_count + SCRATCH_REGISTER_COUNT, _REGISTER_LENGTH)
         (instructions, tables), counters = self.program_arrays, workspace.counters
@@ -214,7 +217,11 @@ def emit_words(tasks: Iterable[Task], shape: tuple[int, int]) -> Iterator[np.nda
 
 
 def split_tasks(
-    program: Program, selection: BlockSelection, deleted_rows: DeletedRows, thread_count: int, is_compiled: bool = False
+    program: Program,
+    selection: BlockSelection,
+    deleted_rows: DeletedRows,
+    thread_count: int,
+    is_compiled: bool = False,
 ) -> Iterator[Task]:
     segments, starts, first = selection.segments, selection.find_segment_starts(), 0
     block_count = len(selection.blocks) // (_TASKS_PER_THREAD * thread_count)

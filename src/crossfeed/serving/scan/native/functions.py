@@ -1,62 +1,69 @@
-"""Compiles a stage to functions that each process the selected rows of one block.
-
-All take eight words, and return the number of rows that remain:
+"""Compiles a stage to a function of one whole block. It takes these words, and returns a count of rows:
 
 | Word | Meaning |
 |---|---|
 | 0, 1 | The addresses of the stage's arguments, and of the segment's column descriptors |
-| 2, 3 | The address of the block's first row, and the number of selected rows |
-| 4 | The address of their positions. For a vector function, that of the block's page of deleted rows |
-| 5 | Where a filter writes the positions of the rows that pass |
-| 6, 7 | The address of the states or of the output, and the distance between two of their rows in bytes |
+| 2 | The address of the block's first row |
+| 3 | The address of a page with a bit for each row that is not selected |
+| 4 | Where a filter writes the next such page. It may be the same |
+| 5, 6 | The address of the states or of the output, and the distance between two of their rows in bytes |
 
-A filter without lookups also has a *vector function*, for a whole block. Any other code is scalar and has no
-branch that depends on a row's values, so it needs no particular instruction set.
+One loop computes all values in vectors, and compresses those of the selected rows. A second, scalar one
+updates the groups' states. Without keys, the state stays in vectors.
 """
 
 import functools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import llvmlite.binding as llvm
 from llvmlite import ir
 from numba.core import cgutils
 
-from crossfeed.serving.scan.kernel import POSITIONS_BY_BITS, Opcode
+from crossfeed.serving.scan.kernel import Opcode
 from crossfeed.serving.scan.native.values import (
     BYTE,
     DOUBLE,
-    SCALAR_OPCODES,
+    FLAGS,
+    LANE_COUNT,
     WORD,
+    WORDS,
     ColumnFormat,
     Step,
     ValueEmitter,
+    build_constant,
+    call_intrinsic,
     get_pointer,
     load_value,
 )
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT
 from crossfeed.serving.store.words import NULL_WORD
 
-_LANE_COUNT = 8
-_POSITION = ir.IntType(16)
-_FUNCTION_TYPE = ir.FunctionType(WORD, [WORD] * 8)
+_FUNCTION_TYPE = ir.FunctionType(WORD, [WORD] * 7)
+_PREFETCH_ROW_COUNT = 24
+
+_Merge = Callable[[ir.IRBuilder, Any, Any], Any]
+"""Returns the new words of a state's element, from the old ones and a term's."""
 
 
-class Functions(NamedTuple):
-    """The addresses are valid for as long as `engine` exists. `vector_address` may be 0."""
+class Function(NamedTuple):
+    """`address` is valid for as long as `engine` exists."""
 
     engine: object
-    vector_address: int
-    scalar_address: int
+    address: int
 
 
-def compile_stage(steps: Sequence[Step], formats: Sequence[ColumnFormat]) -> Functions:
+@functools.cache
+def is_supported() -> bool:
+    """Without AVX-512, compressing a vector takes longer than the interpreter's instructions."""
+    features = llvm.get_host_cpu_features()
+    return all(features.get(f"avx512{name}") for name in ("f", "dq", "bw", "vl"))
+
+
+def compile_stage(steps: Sequence[Step], formats: Sequence[ColumnFormat]) -> Function:
     module, machine = ir.Module(), _create_target_machine()
     module.triple, module.data_layout = machine.triple, str(machine.target_data)
-    has_vectors = steps[-1].opcode == Opcode.FILTER and SCALAR_OPCODES.isdisjoint(step.opcode for step in steps)
-    _emit_function(ir.Function(module, _FUNCTION_TYPE, "scalar"), steps, formats, 1)
-    if has_vectors:
-        _emit_function(ir.Function(module, _FUNCTION_TYPE, "vector"), steps, formats, _LANE_COUNT)
+    _StageEmitter(ValueEmitter(ir.Function(module, _FUNCTION_TYPE, "stage"), steps, formats)).emit_function()
     parsed, passes = llvm.parse_assembly(str(module)), llvm.create_new_module_pass_manager()
     passes.add_sroa_pass()
     passes.add_instruction_combine_pass()
@@ -65,132 +72,162 @@ def compile_stage(steps: Sequence[Step], formats: Sequence[ColumnFormat]) -> Fun
     passes.run(parsed, llvm.create_pass_builder(machine, llvm.create_pipeline_tuning_options(1)))
     engine = llvm.create_mcjit_compiler(parsed, machine)
     engine.finalize_object()
-    return Functions(
-        engine, engine.get_function_address("vector") if has_vectors else 0, engine.get_function_address("scalar")
-    )
-
-
-@functools.cache
-def _read_host_processor() -> tuple[str, str]:
-    llvm.initialize_native_target()
-    llvm.initialize_native_asmprinter()
-    return llvm.get_host_cpu_name(), llvm.get_host_cpu_features().flatten()
+    return Function(engine, engine.get_function_address("stage"))
 
 
 def _create_target_machine() -> Any:
     """An engine owns its machine."""
-    name, features = _read_host_processor()
-    return llvm.Target.from_default_triple().create_target_machine(name, features, opt=2, jit=True)
+    llvm.initialize_native_target()
+    llvm.initialize_native_asmprinter()
+    name, features = llvm.get_host_cpu_name(), llvm.get_host_cpu_features().flatten()
+    return llvm.Target.from_default_triple().create_target_machine(name, features, opt=1, jit=True)
 
 
-def _emit_function(
-    function: ir.Function, steps: Sequence[Step], formats: Sequence[ColumnFormat], lane_count: int
-) -> None:
-    emitter = ValueEmitter(function, steps, formats, lane_count)
-    builder, first_block, (row_count, source) = emitter.builder, emitter.builder.block, function.args[3:5]
-    kept_count, sinks = cgutils.alloca_once_value(emitter.prologue, WORD(0)), _SinkEmitter(emitter)
-    is_filter = steps[-1].opcode == Opcode.FILTER
-    with cgutils.for_range(builder, row_count if lane_count == 1 else WORD(BLOCK_ROW_COUNT // lane_count)) as loop:
-        if lane_count == 1:
-            emitter.position = builder.zext(load_value(builder, source, loop.index, _POSITION), WORD)
-        else:
-            emitter.position = builder.mul(loop.index, WORD(lane_count))
-        if is_filter:
-            _emit_filter(emitter, loop.index, kept_count)
-        else:
-            sinks.emit_row(loop.index)
-    sinks.store_totals()
-    builder.ret(builder.load(kept_count) if is_filter else row_count)
-    emitter.prologue.branch(first_block)
+def _add_words(builder: ir.IRBuilder, left: Any, right: Any) -> Any:
+    return builder.add(left, right)
 
 
-def _emit_filter(emitter: ValueEmitter, row: Any, kept_count: Any) -> None:
-    """Write each position, and advance only past those that pass."""
-    builder, index = emitter.builder, len(emitter.steps) - 1
-    source, target = builder.function.args[4:6]
-    is_null = emitter.get_value(emitter.steps[index].inputs[0]).is_null
-    is_kept, count = builder.and_(emitter.test_range(index), builder.not_(is_null)), builder.load(kept_count)
-    positions, pointer = builder.trunc(emitter.position, _POSITION), get_pointer(builder, target, count, _POSITION)
-    if isinstance(is_kept.type, ir.VectorType):
-        is_live = builder.not_(load_value(builder, source, row, BYTE))
-        bits, vector_type = builder.zext(builder.and_(builder.bitcast(is_kept, BYTE), is_live), WORD), emitter.get_type(_POSITION)
-        first = builder.insert_element(vector_type(ir.Undefined), positions, ir.IntType(32)(0))
-        positions = builder.add(
-            builder.shuffle_vector(first, first, emitter.build_constant(0, ir.IntType(32))),
-            load_value(builder, WORD(POSITIONS_BY_BITS.ctypes.data), bits, vector_type),
-        )
-        pointer, increment = builder.bitcast(pointer, vector_type.as_pointer()), builder.ctpop(bits)
-    else:
-        increment = builder.zext(is_kept, WORD)
-    builder.store(positions, pointer, align=1)
-    builder.store(builder.add(count, increment), kept_count)
+def _add_doubles(builder: ir.IRBuilder, left: Any, right: Any) -> Any:
+    double_type = ir.VectorType(DOUBLE, LANE_COUNT) if left.type == WORDS else DOUBLE
+    total = builder.fadd(builder.bitcast(left, double_type), builder.bitcast(right, double_type))
+    return builder.bitcast(total, left.type)
 
 
-class _SinkEmitter:
-    """Emits the instructions that have no result. Without keys, the state stays in registers."""
+def _choose_maximum(builder: ir.IRBuilder, left: Any, right: Any) -> Any:
+    return call_intrinsic(builder, "umax.v8i64" if left.type == WORDS else "umax.i64", left.type, left, right)
 
-    def __init__(self, emitter: ValueEmitter) -> None:
-        self._emitter = emitter
-        self._builder = emitter.builder
-        self._target, self._stride = emitter.builder.function.args[6:]
-        self._state: Any = None
-        self._has_one_group = False
-        self._totals: dict[int, Any] = {}
 
-    def emit_row(self, row: Any) -> None:
-        emitter, builder = self._emitter, self._builder
-        for index, step in enumerate(emitter.steps):
-            offset = step.first or 0
-            if step.opcode == Opcode.INDEX_GROUPS:
-                self._find_state(index, row)
-            elif step.opcode == Opcode.ACCUMULATE:
+class _StageEmitter:
+    def __init__(self, values: ValueEmitter) -> None:
+        self._values = values
+        self._builder, self._prologue = values.builder, values.prologue
+        self._page, self._next_page, self._target, self._stride = values.builder.function.args[3:]
+        self._first_state = self._prologue.add(self._target, self._stride)
+        self._count = cgutils.alloca_once_value(self._prologue, WORD(0))
+        self._is_selected: Any = None
+        self._states: Any = None  # The buffer of each selected row's state, if there are keys.
+        self._row_updates: list[Callable[[Any, Any], None]] = []  # Each takes a row and its state.
+        self._totals: list[tuple[int, _Merge, Any]] = []
+
+    def emit_function(self) -> None:
+        builder, values, first_block = self._builder, self._values, self._builder.block
+        with cgutils.for_range(builder, WORD(BLOCK_ROW_COUNT // LANE_COUNT)) as loop:
+            values.position = builder.mul(loop.index, WORD(LANE_COUNT))
+            self._is_selected = builder.bitcast(
+                builder.not_(load_value(builder, self._page, loop.index, BYTE)), FLAGS
+            )
+            for index, step in enumerate(values.steps):
+                self._emit_step(index, step, loop.index)
+            bit_count = builder.ctpop(builder.zext(builder.bitcast(self._is_selected, BYTE), WORD))
+            builder.store(builder.add(builder.load(self._count), bit_count), self._count)
+        count = builder.load(self._count)
+        if self._row_updates:
+            with cgutils.for_range(builder, count) as loop:
+                state = self._first_state
+                if self._states:
+                    state = load_value(builder, self._states, loop.index, WORD)
+                    self._prefetch_state(builder.add(loop.index, WORD(_PREFETCH_ROW_COUNT)))
+                for update_state in self._row_updates:
+                    update_state(loop.index, state)
+        for offset, merge, total in self._totals:
+            pointer, lanes = get_pointer(builder, self._first_state, WORD(offset), WORD), builder.load(total)
+            words = (builder.extract_element(lanes, WORD(lane)) for lane in range(LANE_COUNT))
+            builder.store(
+                functools.reduce(functools.partial(merge, builder), words, builder.load(pointer)), pointer
+            )
+        builder.ret(count)
+        self._prologue.branch(first_block)
+
+    def _emit_step(self, index: int, step: Step, vector_index: Any) -> None:
+        builder, values, offset = self._builder, self._values, step.first or 0
+        match step.opcode:
+            case Opcode.FILTER:
+                is_kept = builder.and_(
+                    values.test_range(index), builder.not_(values.get_input(index).is_null)
+                )
+                self._is_selected = builder.and_(self._is_selected, is_kept)
+                bits = builder.not_(builder.bitcast(self._is_selected, BYTE))
+                builder.store(bits, get_pointer(builder, self._next_page, vector_index, BYTE))
+            case Opcode.INDEX_GROUPS if values.steps[step.inputs[0]] != Step(Opcode.CONSTANT, (), 0, 0):
+                state_set = builder.and_(values.get_positions(), values.get_parameter(index, 1))
+                number = builder.add(
+                    builder.mul(state_set, values.get_parameter(index, 0)), values.get_input(index).word
+                )
+                distance = builder.mul(number, values.broadcast_word(self._stride))
+                self._states = self._compress(builder.add(values.broadcast_word(self._first_state), distance))
+            case Opcode.ACCUMULATE:
                 for term_offset, source in enumerate(step.inputs, offset):
-                    term, pointer = emitter.build_word(emitter.get_value(source), 0), self._get_element(term_offset)
-                    builder.store(builder.add(builder.load(pointer), term), pointer)
-            elif step.opcode == Opcode.SUM_DOUBLES:
-                term = emitter.build_double(emitter.build_word(emitter.get_value(step.inputs[0]), 0))
-                total = builder.bitcast(builder.load(pointer := self._get_element(offset)), DOUBLE)
-                builder.store(builder.bitcast(builder.fadd(total, term), WORD), pointer)
-            elif step.opcode == Opcode.MAXIMUM:
-                word = builder.mul(emitter.build_word(emitter.get_value(step.inputs[0])), WORD(step.second))
-                rank, old = builder.xor(word, WORD(NULL_WORD)), builder.load(pointer := self._get_element(offset))
-                builder.store(builder.select(builder.icmp_unsigned(">", rank, old), rank, old), pointer)
-            elif step.opcode == Opcode.INCREMENT:
-                element = builder.add(emitter.get_parameter(index, 0), emitter.get_value(step.inputs[0]).word)
-                pointer = get_pointer(builder, self._state, element, WORD)
-                builder.store(builder.add(builder.load(pointer), WORD(1)), pointer)
-            elif step.opcode == Opcode.SET_BITS:
-                self._set_bit(emitter.load_argument(index, 2), emitter.get_value(step.inputs[0]).word)
-            elif step.opcode == Opcode.EMIT:
+                    is_one = values.steps[source] == Step(Opcode.CONSTANT, (), 1, 0)
+                    self._add_term(
+                        term_offset, _add_words, values.build_word(values.get_value(source), 0), is_one
+                    )
+            case Opcode.SUM_DOUBLES:
+                term = values.build_double(values.build_word(values.get_input(index), 0))
+                self._add_term(offset, _add_doubles, builder.bitcast(term, WORDS))
+            case Opcode.MAXIMUM:
+                word = builder.mul(values.build_word(values.get_input(index)), values.get_parameter(index, 1))
+                self._add_term(offset, _choose_maximum, builder.xor(word, build_constant(NULL_WORD)))
+            case Opcode.INCREMENT:
+                elements = builder.add(values.get_parameter(index, 0), values.get_input(index).word)
+                self._row_updates.append(functools.partial(self._increment_element, self._compress(elements)))
+            case Opcode.SET_BITS:
+                bit_indexes = self._compress(values.get_input(index).word)
+                self._row_updates.append(
+                    functools.partial(self._set_bit, values.load_argument(index, 2), bit_indexes)
+                )
+            case Opcode.EMIT:
                 address = builder.add(self._target, builder.mul(self._stride, WORD(offset)))
-                word = emitter.build_word(emitter.get_value(step.inputs[0]))
-                builder.store(word, get_pointer(builder, address, row, WORD))
+                self._compress(values.build_word(values.get_input(index)), address)
 
-    def store_totals(self) -> None:
-        for offset, total in self._totals.items():
-            pointer = get_pointer(self._builder, self._state, WORD(offset), WORD)
-            self._builder.store(self._builder.load(total), pointer)
+    def _compress(self, words: Any, address: Any = None) -> Any:
+        """Append the selected `words` to the buffer at `address`, by default a new one. Return that address."""
+        builder = self._builder
+        if address is None:
+            buffer = cgutils.alloca_once(self._prologue, WORD, BLOCK_ROW_COUNT + _PREFETCH_ROW_COUNT)
+            address = self._prologue.ptrtoint(buffer, WORD)
+        selected = call_intrinsic(
+            builder, "experimental.vector.compress.v8i64", WORDS, words, self._is_selected, words
+        )
+        pointer = get_pointer(builder, address, builder.load(self._count), WORD)
+        builder.store(selected, builder.bitcast(pointer, WORDS.as_pointer()), align=1)
+        return address
 
-    def _find_state(self, index: int, row: Any) -> None:
-        emitter, builder, prologue = self._emitter, self._builder, self._emitter.prologue
-        [source] = emitter.steps[index].inputs
-        self._state = prologue.add(self._target, self._stride)
-        self._has_one_group = emitter.steps[source] == Step(Opcode.CONSTANT, (), 0, 0)
-        if not self._has_one_group:
-            first = builder.mul(builder.and_(row, emitter.get_parameter(index, 1)), emitter.get_parameter(index, 0))
-            number = builder.add(first, emitter.get_value(source).word)
-            self._state = builder.add(self._state, builder.mul(number, self._stride))
+    def _add_term(self, offset: int, merge: _Merge, words: Any, is_one: bool = False) -> None:
+        """A word of 0 changes no element."""
+        builder = self._builder
+        if not self._states:
+            total = cgutils.alloca_once_value(self._prologue, build_constant(0))
+            words = builder.select(self._is_selected, words, build_constant(0))
+            builder.store(merge(builder, builder.load(total), words), total)
+            self._totals.append((offset, merge, total))
+            return
+        buffer = None if is_one else self._compress(words)
 
-    def _get_element(self, offset: int) -> Any:
-        if not self._has_one_group:
-            return get_pointer(self._builder, self._state, WORD(offset), WORD)
-        prologue = self._emitter.prologue
-        self._totals[offset] = cgutils.alloca_once_value(prologue, load_value(prologue, self._state, WORD(offset), WORD))
-        return self._totals[offset]
+        def update_state(row: Any, state: Any) -> None:
+            term = load_value(builder, buffer, row, WORD) if buffer else WORD(1)
+            pointer = get_pointer(builder, state, WORD(offset), WORD)
+            builder.store(merge(builder, builder.load(pointer), term), pointer)
 
-    def _set_bit(self, address: Any, bit_index: Any) -> None:
+        self._row_updates.append(update_state)
+
+    def _prefetch_state(self, row: Any) -> None:
+        """Only states with one set can exceed the cache. Beyond the last row the address is arbitrary."""
+        if any(step.opcode == Opcode.INDEX_GROUPS and step.second == 0 for step in self._values.steps):
+            pointer = get_pointer(
+                self._builder, load_value(self._builder, self._states, row, WORD), WORD(0), BYTE
+            )
+            options = map(ir.IntType(32), (1, 3, 1))
+            call_intrinsic(self._builder, "prefetch.p0", ir.VoidType(), pointer, *options)
+
+    def _increment_element(self, elements: Any, row: Any, state: Any) -> None:
+        builder = self._builder
+        pointer = get_pointer(builder, state, load_value(builder, elements, row, WORD), WORD)
+        builder.store(builder.add(builder.load(pointer), WORD(1)), pointer)
+
+    def _set_bit(self, address: Any, bit_indexes: Any, row: Any, state: Any) -> None:
         """Most bits are set already. Threads that only read a cache line can share it."""
         builder = self._builder
+        bit_index = load_value(builder, bit_indexes, row, WORD)
         pointer = get_pointer(builder, address, builder.lshr(bit_index, WORD(6)), WORD)
         bit = builder.shl(WORD(1), builder.and_(bit_index, WORD(63)))
         with builder.if_then(builder.icmp_signed("==", builder.and_(builder.load(pointer), bit), WORD(0))):

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from crossfeed.serving.scan.kernel import Opcode
-from crossfeed.serving.scan.native.functions import Functions, compile_stage
+from crossfeed.serving.scan.native.functions import Function, compile_stage
 from crossfeed.serving.scan.native.values import ColumnFormat, Step, is_translated
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT
 from crossfeed.serving.store.words import NULL_WORD
@@ -30,17 +30,21 @@ _FIXED_OPCODES = {
 }
 _FIXED_PARAMETERS = {NULL_WORD, -1, 0, 1, 2**32}
 _INPUT_COUNTS = {
-    **dict.fromkeys((Opcode.LOAD, Opcode.ADDRESS, Opcode.CONSTANT, Opcode.SKIP_INSIDE, Opcode.SKIP_CONSTANT), 0),
+    **dict.fromkeys(
+        (Opcode.LOAD, Opcode.ADDRESS, Opcode.CONSTANT, Opcode.SKIP_INSIDE, Opcode.SKIP_CONSTANT), 0
+    ),
     **{Opcode.COMPACT: 0, Opcode.IF: 3, Opcode.ACCUMULATE: 3},
-    **dict.fromkeys((Opcode.ADD, Opcode.MULTIPLY, Opcode.DIVIDE, Opcode.LESS, Opcode.EQUAL, Opcode.LOGICAL), 2),
+    **dict.fromkeys(
+        (Opcode.ADD, Opcode.MULTIPLY, Opcode.DIVIDE, Opcode.LESS, Opcode.EQUAL, Opcode.LOGICAL), 2
+    ),
     **dict.fromkeys((Opcode.ADD_DOUBLES, Opcode.MULTIPLY_DOUBLES, Opcode.DIVIDE_DOUBLES, Opcode.COMBINE), 2),
 }
 
 Row = tuple[int, ...]
 
 _lock = threading.Lock()
-# The functions of a shape, or else the number of rows that have been interpreted for it.
-_functions: OrderedDict[tuple[tuple[Step, ...], tuple[ColumnFormat, ...]], Functions | int] = OrderedDict()
+# The function of a shape, or else the number of rows that have been interpreted for it.
+_functions: OrderedDict[tuple[tuple[Step, ...], tuple[ColumnFormat, ...]], Function | int] = OrderedDict()
 
 
 @dataclass(frozen=True, eq=False)
@@ -56,7 +60,7 @@ class Stage:
     column_indexes: tuple[int, ...]
     arguments: np.ndarray
 
-    def find_functions(self, formats: Sequence[ColumnFormat], row_count: int) -> Functions | None:
+    def find_function(self, formats: Sequence[ColumnFormat], row_count: int) -> Function | None:
         """Count `row_count` rows whose columns have `formats`. Return None if they must be interpreted."""
         key = (self.steps, tuple(formats[index] for index in self.column_indexes))
         with _lock:
@@ -92,18 +96,20 @@ def add_functions(
 ) -> np.ndarray:
     """Return the `columns` of `run_program` with those of `stages`. `owners` must outlive the run.
 
-    A stage's descriptor has the addresses of its vector function, its scalar function and its arguments.
+    A stage's descriptor has the addresses of its function and of its arguments.
     """
     segments_by_formats = defaultdict(list)
     for index, descriptors in enumerate(columns.tolist()):
-        segments_by_formats[tuple((abs(width), not zones) for _, width, _, zones in descriptors)].append(index)
+        segments_by_formats[tuple((abs(width), not zones) for _, width, _, zones in descriptors)].append(
+            index
+        )
     calls = np.zeros((len(columns), len(stages), 4), np.int64)
     for formats, indexes in segments_by_formats.items():
         row_count = int(block_counts[indexes].sum()) * BLOCK_ROW_COUNT
         for index, stage in enumerate(stages):
-            if functions := stage.find_functions(formats, row_count):
-                owners.append(functions)
-                calls[indexes, index, :3] = *functions[1:], stage.arguments.ctypes.data
+            if function := stage.find_function(formats, row_count):
+                owners.append(function)
+                calls[indexes, index, :2] = function.address, stage.arguments.ctypes.data
     return np.concatenate([columns, calls], axis=1)
 
 
@@ -117,7 +123,10 @@ def _build_stage(rows: Sequence[Row], tables: Sequence[Row]) -> Stage | None:
             return None
         arguments.append([first, second, *table])
         input_count = second if opcode == Opcode.ACCUMULATE else _INPUT_COUNTS.get(opcode, 1)
-        fixed = [item if opcode in _FIXED_OPCODES or item in _FIXED_PARAMETERS else None for item in (first, second)]
+        fixed = [
+            item if opcode in _FIXED_OPCODES or item in _FIXED_PARAMETERS else None
+            for item in (first, second)
+        ]
         if opcode == Opcode.LOAD:
             fixed[0] = column_indexes.setdefault(first, len(column_indexes))
         elif opcode in _TABLE_OPCODES:
