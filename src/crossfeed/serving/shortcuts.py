@@ -19,8 +19,6 @@ class Shortcuts:
         maintains_results: Keeps the groups of large scans that recur, and updates them from the delta. See
             journal/decisions/serving/maintained-results.md.
         uses_rollups: Also keeps groups by day and by filtered columns, for scans with other literals.
-        compiles_scans: Runs the stages of large scans as machine code. See
-            journal/decisions/serving/compiled-scans.md.
     """
 
     pushes_down: bool = True
@@ -31,4 +29,3 @@ class Shortcuts:
     caches_constants: bool = True
     maintains_results: bool = True
     uses_rollups: bool = True
-    compiles_scans: bool = True

@@ -5,7 +5,6 @@ import random
 import duckdb
 import pytest
 
-from crossfeed.serving.scan.native import stages
 from crossfeed.serving.scan.requests import Aggregate, TopRows
 from crossfeed.serving.scan.scan import Scan
 from tests.serving.scan.random_values import NUMBERS, TIMES, ValueGenerator, build_view, change_relation
@@ -28,11 +27,8 @@ def check_top_rows(table, generator, conditions):
         assert table.fetch_texts(f"FROM actual {order}", actual=scan.read_rows([value], top)) == expected
 
 
-@pytest.mark.parametrize(("seed", "is_compiled"), [*((seed, False) for seed in range(8)), (8, True), (9, True)])
-def test_scans_equal_duckdb_through_changes(context, pool, seed, is_compiled, monkeypatch):
-    if is_compiled:  # The first scans of a shape are interpreted, so some have stages of both kinds.
-        monkeypatch.setattr(stages, "MIN_SCANNED_ROW_COUNT", 0)
-        monkeypatch.setattr(stages, "MIN_COMPILED_ROW_COUNT", 8000 * (seed % 2))
+@pytest.mark.parametrize("seed", range(8))
+def test_scans_equal_duckdb_through_changes(context, pool, seed):
     generator = random.Random(seed)
     table, kernel_count = ComparedTable(context, pool, build_view(generator)), 0
     for _ in range(12):

@@ -128,7 +128,7 @@ def _find_rows(
     slot = Operand(Opcode.LOAD, (), (slot_index, 0), "BIGINT")
     program = Program([Filter(build_member_test(slot, slots))], {})
     program.add_outputs([ADDRESS])
-    tasks = split_tasks(program, selection, version.fact.deleted_rows, 1, is_compiled=True)
+    tasks = split_tasks(program, selection, version.fact.deleted_rows, 1)
     return [addresses for [addresses] in emit_words(tasks, (1, _BATCH_ROW_COUNT))]
 
 

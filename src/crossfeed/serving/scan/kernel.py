@@ -13,7 +13,6 @@ from typing import Any
 
 import numba
 import numpy as np
-from llvmlite import ir
 from numba import types
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic
@@ -36,7 +35,7 @@ _POSITION_WORD_STEP = 0x0008000800080008
 _COUNTS_BY_BITS = np.bitwise_count(np.arange(256))
 _BYTES_TO_BITS_FACTOR = 0x0102040810204080  # Moves the low bit of each byte to the highest byte.
 _MAX_COMPACTED_SHARE = 0.6
-_MAX_SPARSE_ROW_COUNT, _MIN_COMPILED_ROW_COUNT = BLOCK_ROW_COUNT * 3 // 8, BLOCK_ROW_COUNT // 5
+_MAX_SPARSE_ROW_COUNT = BLOCK_ROW_COUNT // 4
 _MAX_CACHED_STATE_BYTES = 1 << 20
 
 
@@ -87,7 +86,6 @@ class Opcode(IntEnum):
     ACCUMULATE = auto()  # Adds the first q of a, b and c to the elements from p on, modulo 2**64.
     SUM_DOUBLES = auto()  # This and the next update element p, and ignore NULLs.
     MAXIMUM = auto()  # Of a * q, minus NULL_WORD and unsigned, so that a new state stands for NULL.
-    CALL = auto()  # The `native` function in column p, if there is one, may replace the next q instructions.
 
 
 class Counter(IntEnum):
@@ -104,16 +102,6 @@ def _or_atomically(typing_context: Any, pointer: Any, word: Any) -> Any:
         builder.atomic_rmw("or", *arguments, "monotonic")
 
     return types.void(pointer, types.int64), generate
-
-
-@intrinsic
-def _call_function(typing_context: Any, address: Any, words: Any) -> Any:
-    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        function_type = ir.FunctionType(arguments[0].type, [arguments[0].type] * len(words))
-        values = [builder.extract_value(arguments[1], index) for index in range(len(words))]
-        return builder.call(builder.inttoptr(arguments[0], function_type.as_pointer()), values)
-
-    return types.int64(types.int64, types.UniTuple(types.int64, len(words))), generate
 
 
 @intrinsic
@@ -179,17 +167,14 @@ def _divide(opcode: int, out: Any, a: Any, b: Any, p: int, count: int) -> None:
             out[row] = np.int64(value if p == HIGH_LIMB_EXPONENT else low) if is_exact else NULL_WORD
 
 
-@numba.njit(inline="always")
-def _count_live_rows(page_address: int) -> int:
-    page, live_count = as_pointer(page_address, np.int64), 0
-    for index in range(PAGE_SIZE // 8):
-        live_count += count_bits(~page[index])
-    return live_count
-
-
 @numba.njit
 def _list_live_rows(page: Any, positions: Any, mask: Any, count: int) -> int:
-    """Select those of `count` rows that are live in `page`, and return their number."""
+    """If few of `count` rows are live in `page`, select those and return their number. Else return -1."""
+    live_count = 0
+    for index in range(PAGE_SIZE // 8):
+        live_count += count_bits(~page[index])
+    if live_count > _MAX_SPARSE_ROW_COUNT:
+        return -1
     live_count = 0
     for index in range(PAGE_SIZE // 8):
         bits = ~page[index]
@@ -482,17 +467,6 @@ def _compact(
     return kept_count
 
 
-@numba.njit(inline="always")
-def _is_zone_inside(program: np.ndarray, index: int, descriptors: Any, block: int) -> bool:
-    """Return whether the instruction at `index` is a `SKIP_INSIDE` that applies."""
-    if program[index, 0] != Opcode.SKIP_INSIDE or not descriptors[4 * program[index + 1, 5] + 3]:
-        return False
-    zone = as_pointer(
-        descriptors[4 * program[index + 1, 5] + 3] + 16 * (block % BLOCKS_PER_SEGMENT), np.int64
-    )
-    return bool(program[index, 5] <= zone[0] and zone[1] <= program[index, 6])
-
-
 @numba.njit(cache=True, nogil=True)
 def run_program(
     program: np.ndarray,
@@ -523,7 +497,7 @@ def run_program(
     positions_address = mask_address - register_size
     positions = as_pointer(positions_address, np.uint16)
     offsets = as_pointer(mask_address - 2 * register_size, np.int64)
-    segment, next_page_address = 0, positions_address + 2 * (BLOCK_ROW_COUNT + 8)
+    segment = 0
     for block in blocks[counters[Counter.NEXT_BLOCK.value] :]:
         group_count, output_count = (
             counters[Counter.GROUP_COUNT.value],
@@ -538,39 +512,15 @@ def run_program(
             segment += 1
         start = block % BLOCKS_PER_SEGMENT * BLOCK_ROW_COUNT
         count, is_dense = min(segments[segment, 1] - start, BLOCK_ROW_COUNT), True
-        descriptors_address = get_address(columns) + segment * columns.strides[0]
-        descriptors = as_pointer(descriptors_address, np.int64)
-        page_address, has_masked_rows = (
-            get_address(pages) + page_table[block] * PAGE_SIZE,
-            page_table[block] != 0,
-        )
-        live_count, has_one_group, next_index = _count_live_rows(page_address), False, 0
-        # Functions run the leading stages of a whole block. They take the same time however few rows remain.
-        while next_index < len(program) and program[next_index, 0] == Opcode.CALL:
-            p, q = program[next_index, 5], program[next_index, 6]
-            if not _is_zone_inside(program, next_index + 1, descriptors, block):
-                if count < BLOCK_ROW_COUNT or live_count < _MIN_COMPILED_ROW_COUNT or not descriptors[4 * p]:
-                    break
-                target, stride = get_address(states), states.strides[0]
-                if len(output):
-                    target, stride = get_address(output) + 8 * output_count, output.strides[0]
-                block_words = (block * BLOCK_ROW_COUNT, page_address, next_page_address)
-                live_count = _call_function(
-                    descriptors[4 * p],
-                    (descriptors[4 * p + 1], descriptors_address, *block_words, target, stride),
-                )
-                if program[next_index + q, 0] == Opcode.FILTER:
-                    page_address, has_masked_rows = next_page_address, True
-                else:
-                    count = live_count
-            next_index += 1 + q
-        if next_index < len(program):
-            if live_count <= _MAX_SPARSE_ROW_COUNT:
-                count = _list_live_rows(as_pointer(page_address, np.int64), positions, mask, count)
-                is_dense = has_masked_rows = False
-            page = as_pointer(page_address, np.uint8)
-            for index in range(PAGE_SIZE if is_dense else 0):
-                mask_words[index] = _BYTES_BY_BITS[page[index]]
+        page_address = get_address(pages) + page_table[block] * PAGE_SIZE
+        has_masked_rows, has_one_group, next_index = page_table[block] != 0, False, 0
+        page, live_count = as_pointer(page_address, np.uint8), -1
+        if has_masked_rows:
+            live_count = _list_live_rows(as_pointer(page_address, np.int64), positions, mask, count)
+        if live_count >= 0:
+            count, is_dense, has_masked_rows = live_count, False, False
+        for index in range(PAGE_SIZE if is_dense else 0):
+            mask_words[index] = _BYTES_BY_BITS[page[index]]
         is_sequential = blocks[min(counters[Counter.NEXT_BLOCK.value], len(blocks) - 1)] == block + 1
         while next_index < len(program) and count:
             instruction = as_pointer(get_address(program) + next_index * program.strides[0], np.int64)
@@ -583,7 +533,8 @@ def run_program(
             c = as_pointer(scratch + instruction[4] * register_size, np.int64)
             state_address = get_address(states) + 8 * p
             if opcode == Opcode.LOAD:
-                column = as_pointer(descriptors_address + p * columns.strides[1], np.int64)
+                address = get_address(columns) + segment * columns.strides[0] + p * columns.strides[1]
+                column = as_pointer(address, np.int64)
                 unpack_block(column, start, positions, is_dense, out, count)
                 # The hardware does not prefetch past the end of a block while other instructions run.
                 size = abs(column[1]) * BLOCK_ROW_COUNT
@@ -605,7 +556,10 @@ def run_program(
             elif opcode <= Opcode.IF:
                 _compute(opcode, out, a, b, c, p, q, count)
             elif opcode == Opcode.SKIP_INSIDE:
-                next_index += 2 if _is_zone_inside(program, next_index - 1, descriptors, block) else 0
+                address = columns[segment, program[next_index, 5], 3]
+                if address:
+                    zone = as_pointer(address + 16 * (block % BLOCKS_PER_SEGMENT), np.int64)
+                    next_index += 2 if p <= zone[0] and zone[1] <= q else 0
             elif opcode == Opcode.SKIP_CONSTANT:
                 address = columns[segment, program[next_index, 5], 3]
                 zone = as_pointer(address + 16 * (block % BLOCKS_PER_SEGMENT), np.int64)
@@ -660,7 +614,7 @@ def run_program(
             elif opcode == Opcode.SUM_DOUBLES:
                 sums, terms = as_pointer(state_address, np.float64), as_pointer(out_address, np.float64)
                 _sum_doubles(sums, offsets, has_one_group, a, mask, terms, count)
-            elif opcode == Opcode.MAXIMUM:
+            else:
                 maxima, ranks = as_pointer(state_address, np.uint64), as_pointer(out_address, np.uint64)
                 _update_maximum(maxima, offsets, has_one_group, a, q, mask, ranks, count)
         counters[Counter.OUTPUT_ROW_COUNT.value] += count

@@ -1,6 +1,5 @@
 """One query of the rows that this process holds. The kernel computes what it can, and DuckDB the rest."""
 
-import copy
 from collections.abc import Callable, Mapping
 from typing import Self
 
@@ -56,9 +55,7 @@ class LocalQuery(PlanRunner):
         super().__init__(cursor, view_columns, functions, "local", check_canceled)
 
         def open_scan(view_name: str, conditions: tuple[Value, ...]) -> ViewScan:
-            scan_context = context if self.shortcuts.compiles_scans else copy.copy(context)
-            scan_context.compiles_scans &= self.shortcuts.compiles_scans
-            return ViewScan(scan_context, versions[view_name], conditions, time_zone, check_canceled)
+            return ViewScan(context, versions[view_name], conditions, time_zone, check_canceled)
 
         self._open_scan = open_scan
         self._streams: list[RowStream] = []

@@ -51,8 +51,6 @@ class ScanContext:
     `max_state_bytes` limits the groups or sorted values of one, and `large_scan_count` scans may approach it.
     """
 
-    compiles_scans = True
-
     def __init__(
         self,
         open_cursor: Callable[[], duckdb.DuckDBPyConnection],
@@ -176,7 +174,7 @@ class ScanPlan:
         for item in self.passes:
             entry_filters = [Filter(entry, 0, MAX_WORD) for entry in item.entries.values()]
             finish_program(program := Program([*entry_filters, *self.filters], item.entries))
-            tasks += split_tasks(program, item.selection, self._deleted_rows, self.context.thread_count, self.context.compiles_scans)
+            tasks += split_tasks(program, item.selection, self._deleted_rows, self.context.thread_count)
         return tasks
 
     def list_emitting_tasks(self, operands: Sequence[Operand], filters: Sequence[Filter] = ()) -> list[Task]:

@@ -9,9 +9,6 @@ import numpy as np
 
 from crossfeed.columnar.arrays import Indexes
 from crossfeed.serving.scan.kernel import SCRATCH_REGISTER_COUNT, Counter, Opcode, run_program
-from crossfeed.serving.scan.native import stages
-from crossfeed.serving.scan.native.functions import is_supported
-from crossfeed.serving.scan.native.stages import Stage, add_calls, add_functions
 from crossfeed.serving.scan.operands import Operand
 from crossfeed.serving.scan.pruning import BlockSelection
 from crossfeed.serving.scan.text_search import TextSearch
@@ -46,7 +43,6 @@ class Program:
     """Starts with `filters`. `entries` replaces the slots of dimensions, by their indexes."""
 
     def __init__(self, filters: Sequence[Filter], entries: Mapping[int, Operand]) -> None:
-        self.stages: list[Stage] = []
         self.columns: list[int | TextSearch] = []
         self.register_count = 0
         self._entries = entries
@@ -99,11 +95,10 @@ class Program:
         for index, operand in enumerate(operands):
             self.add_instruction(Opcode.EMIT, [operand], (index, 0))
 
-    def assemble_arrays(self, is_compiled: bool = False) -> tuple[np.ndarray, np.ndarray]:
+    def assemble_arrays(self) -> tuple[np.ndarray, np.ndarray]:
         """Return the `program` and the `tables` of `run_program`.
 
-        A register is reused after its last read, so that all of them fit the CPU's first cache. If
-        `is_compiled`, the program calls the functions of `stages`.
+        A register is reused after its last read, so that all of them fit the CPU's first cache.
         """
         last_reads = {
             source: index for index, item in enumerate(self._instructions) for source in item.inputs
@@ -118,9 +113,7 @@ class Program:
             free_registers += [
                 rows[item][1] for item in {*inputs, index} if last_reads.get(item, item) == index
             ]
-        if is_compiled and is_supported():
-            rows, self.stages = add_calls(rows, self._tables, len(self.columns))
-        return np.array(rows, np.int64).reshape(-1, 7), np.array(self._tables, np.int64).reshape(-1, 4)
+        return np.array(rows, np.int64), np.array(self._tables, np.int64).reshape(-1, 4)
 
 
 def _pack_fields(table: np.ndarray, base: int) -> tuple[int, int, int, int] | None:
@@ -171,7 +164,7 @@ class Task(NamedTuple):
     def run_blocks(self, workspace: Workspace) -> Iterator[None]:
         """Yield each time that the caller must make room in `workspace`."""
         program, segments, blocks = self.program, self.selection.segments, self.selection.blocks
-        arrays: list[object] = []  # Keeps the addresses valid.
+        arrays = []  # Keeps the addresses valid.
         descriptors: list[int] = []
         for segment in segments:
             for index in program.columns:
@@ -190,10 +183,6 @@ class Task(NamedTuple):
                     0 if chunk.has_nulls else chunk.zones_address,
                 )
         columns = np.array(descriptors, np.int64).reshape(len(segments), len(program.columns), 4)
-        if program.stages:
-            columns = add_functions(
-                program.stages, columns, np.diff(self.selection.find_segment_starts()), arrays
-            )
         sizes = np.array([(segment.number, segment.row_count) for segment in segments], np.int64)
         registers = allocate_aligned(program.register_count + SCRATCH_REGISTER_COUNT, _REGISTER_LENGTH)
         (instructions, tables), counters = self.program_arrays, workspace.counters
@@ -217,16 +206,12 @@ def emit_words(tasks: Iterable[Task], shape: tuple[int, int]) -> Iterator[np.nda
 
 
 def split_tasks(
-    program: Program,
-    selection: BlockSelection,
-    deleted_rows: DeletedRows,
-    thread_count: int,
-    is_compiled: bool = False,
+    program: Program, selection: BlockSelection, deleted_rows: DeletedRows, thread_count: int
 ) -> Iterator[Task]:
     segments, starts, first = selection.segments, selection.find_segment_starts(), 0
     block_count = len(selection.blocks) // (_TASKS_PER_THREAD * thread_count)
     block_count = min(max(block_count, _MIN_TASK_BLOCK_COUNT), _MAX_TASK_BLOCK_COUNT)
-    arrays = program.assemble_arrays(is_compiled and selection.max_row_count >= stages.MIN_SCANNED_ROW_COUNT)
+    arrays = program.assemble_arrays()
     for end in range(1, len(starts)):
         is_full = starts[end] - starts[first] >= block_count or end - first == _MAX_TASK_SEGMENT_COUNT
         if is_full or end == len(segments):
