@@ -14,6 +14,8 @@ from crossfeed.serving.wire.encoding import format_decimals
 MAX_ROW_COUNT = 20_000
 # A sum of `MAX_ROW_COUNT` such values has at most 38 digits. Arrow does not report an overflow.
 _MAX_SUMMAND_PRECISION = 33
+_MAX_OPERAND_PRECISION = 37
+_ARITHMETIC_FUNCTIONS = {"+": "add_checked", "-": "subtract_checked", "*": "multiply_checked"}
 
 
 class InexactError(Exception):
@@ -47,6 +49,18 @@ def cast_values(values: pa.Array, arrow_type: pa.DataType) -> pa.Array:
         return texts
     require(is_exact_number(arrow_type))
     return widen_decimals(values, arrow_type).cast(arrow_type)
+
+
+def compute_arithmetic(operator: str, arrow_type: pa.DataType, left: pa.Array, right: pa.Array) -> pa.Array:
+    """Compute on exact numbers in 256 bits. The result must fit `arrow_type` without rounding."""
+    require(all(map(is_exact_number, (arrow_type, left.type, right.type))))
+    scales = [getattr(item.type, "scale", 0) for item in (left, right)]
+    require(getattr(arrow_type, "scale", 0) == (sum(scales) if operator == "*" else max(scales)))
+    operands = [
+        item.cast(pa.decimal256(_MAX_OPERAND_PRECISION, scale))
+        for item, scale in zip((left, right), scales, strict=True)
+    ]
+    return pc.call_function(_ARITHMETIC_FUNCTIONS[operator], operands).cast(arrow_type)
 
 
 def merge_groups(columns: Mapping[str, pa.Array], merge: Sequence[MergedColumn]) -> dict[str, pa.Array]:

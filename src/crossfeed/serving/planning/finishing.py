@@ -5,7 +5,7 @@ accepted. Nothing here reports an error: after any failure, DuckDB runs the quer
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -21,6 +21,7 @@ from crossfeed.serving.planning.array_functions import (
     Operand,
     SortKey,
     cast_values,
+    compute_arithmetic,
     divide_doubles,
     is_exact_number,
     merge_groups,
@@ -114,6 +115,10 @@ def _compile_value(value: Value) -> Operand:
 
 
 def _build_scalar(constant: Call) -> pa.Scalar:
+    if constant.template == "0":
+        return pa.scalar(0, pa.int32())
+    if constant.sql_type and constant.template == f"CAST(NULL AS {constant.sql_type})":
+        return pa.scalar(None, _get_flat_type(constant.sql_type))
     require(bool(constant.texts and constant.sql_type))
     arrow_type = _get_flat_type(constant.sql_type)
     require(is_exact_number(arrow_type) or constant.sql_type == "VARCHAR")
@@ -133,6 +138,12 @@ def _find_function(call: Call) -> Callable[..., pa.Array]:
             return lambda *arrays: pc.call_function(_LOGICAL_FUNCTIONS[call.operator], arrays)
         case "=" | "<>" | "<" | "<=" | ">" | ">=":
             return lambda *arrays: pc.call_function(_COMPARISONS[call.operator], _align_types(*arrays))
+        case "+" | "-" | "*":
+            return partial(compute_arithmetic, call.operator, _get_flat_type(call.sql_type))
+        case "IF":
+            return _choose_values
+        case "COALESCE":
+            return lambda *arrays: pc.coalesce(*_require_one_type(arrays))
         case "CHECK":
             return _check_values
         case "isfinite":
@@ -143,7 +154,7 @@ def _find_function(call: Call) -> Callable[..., pa.Array]:
 
 
 def _get_flat_type(sql_type: str) -> pa.DataType:
-    require(get_carried_type(sql_type) == sql_type)
+    require(bool(sql_type) and get_carried_type(sql_type) == sql_type)
     return get_arrow_type(sql_type)
 
 
@@ -151,8 +162,23 @@ def _align_types(left: pa.Array, right: pa.Array) -> list[pa.Array]:
     if is_exact_number(left.type) and is_exact_number(right.type):
         scale = max(getattr(item.type, "scale", 0) for item in (left, right))
         return [cast_values(item, pa.decimal128(_MAX_PRECISION, scale)) for item in (left, right)]
+    if pa.types.is_float64(left.type) and pa.types.is_int32(right.type):
+        return [require_finite_doubles(left), right.cast(pa.float64())]
     require(left.type == right.type and not pa.types.is_floating(left.type))
     return [left, right]
+
+
+def _require_one_type(arrays: Sequence[pa.Array]) -> Sequence[pa.Array]:
+    require(all(item.type == arrays[0].type for item in arrays))
+    return arrays
+
+
+def _choose_values(*arrays: pa.Array) -> pa.Array:
+    """Every branch has been evaluated. If one has failed on a row that does not take it, DuckDB runs."""
+    *results, result = _require_one_type([*arrays[1::2], arrays[-1]])
+    for condition, branch in reversed(list(zip(arrays[:-1:2], results, strict=True))):
+        result = pc.if_else(condition.fill_null(False), branch, result)
+    return result
 
 
 def _check_values(values: pa.Array, is_error: pa.Array) -> pa.Array:

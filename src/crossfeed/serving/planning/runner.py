@@ -8,6 +8,7 @@ from typing import Any
 
 import duckdb
 import pyarrow as pa
+from duckdb._seam import submit
 from duckdb._sources import ArrowStreamSource
 
 from crossfeed.model.private_database import set_range_joins
@@ -50,6 +51,11 @@ class StepDeclinedError(Exception):
     def __init__(self, step_index: int) -> None:
         super().__init__(f"step {step_index} was declined")
         self.step_index = step_index
+
+
+def open_arrow_reader(cursor: duckdb.DuckDBPyConnection, sql: str, batch_size: int) -> pa.RecordBatchReader:
+    """Stream the rows of one SELECT. DuckDB's public calls either bind it twice or copy its whole result."""
+    return submit(cursor, sql, None, "stream", batch_size).arrow_reader()
 
 
 def run_with_replanning(
@@ -241,7 +247,7 @@ class PlanRunner(ABC):
 
     def _materialize_rows(self, sql: str, columns: list[Column], max_row_count: int) -> str | None:
         batches, row_count, byte_count = [], 0, 0
-        with self._cursor.sql(sql).to_arrow_reader(2**14) as reader:
+        with open_arrow_reader(self._cursor, sql, 2**14) as reader:
             for batch in reader:
                 batches.append(batch)
                 row_count, byte_count = row_count + batch.num_rows, byte_count + batch.nbytes

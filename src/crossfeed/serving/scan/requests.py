@@ -32,7 +32,8 @@ class Call(msgspec.Struct, frozen=True, cache_hash=True):
             `LIMB` is a part of a double in fixed point, from `operators.build_limb`. `ROUNDED_QUOTIENT` is
             PostgreSQL's quotient of two exact numbers, rounded to the scale of `sql_type`.
             `SEARCH` tests whether a text has a literal.
-            `CHECK` returns its first argument, or fails if its second is true. Any others are for `template`.
+            `CHECK` returns its first argument, unless its second is true: it then usually fails. Any others
+            are for `template`.
         time_zone: The setting under which `template` is evaluated.
         sql_type: The type of the result. If it is empty, DuckDB must bind `template` to find it.
         texts: PostgreSQL's text of a constant or of each element of a constant list, unless one is NULL.

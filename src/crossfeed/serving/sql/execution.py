@@ -15,7 +15,7 @@ from crossfeed.serving.errors import (
     ResultChangedError,
 )
 from crossfeed.serving.planning.plan import ScanRequest
-from crossfeed.serving.planning.runner import PlanBuilder, PlanRunner
+from crossfeed.serving.planning.runner import PlanBuilder, PlanRunner, open_arrow_reader
 from crossfeed.serving.scan.local_query import LocalQuery
 from crossfeed.serving.sharding.query import ShardedQuery
 from crossfeed.serving.sql import status
@@ -283,8 +283,8 @@ class QueryExecution:
             f"{build_value_expression(f'#{index + 1}', column.type, flags[index], text_zone)} AS c{index}"
             for index, column in enumerate(columns)
         ]
-        return self._transaction.cursor.sql(f"SELECT {', '.join(expressions)} FROM ({sql})").to_arrow_reader(
-            VECTOR_ROW_COUNT
+        return open_arrow_reader(
+            self._transaction.cursor, f"SELECT {', '.join(expressions)} FROM ({sql})", VECTOR_ROW_COUNT
         )
 
     def _hold_slot(

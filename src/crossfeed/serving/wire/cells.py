@@ -16,7 +16,7 @@ from crossfeed.serving.sql.values.expression import get_duckdb_type
 from crossfeed.serving.sql.values.literals import format_moment
 from crossfeed.serving.store.words import MAX_WORD
 from crossfeed.serving.wire import pg_types
-from crossfeed.serving.wire.encoding import EPOCH_DAYS, EPOCH_MICROSECONDS, frame_data_rows
+from crossfeed.serving.wire.encoding import EPOCH_DAYS, EPOCH_MICROSECONDS, format_double, frame_data_rows
 from crossfeed.serving.wire.pg_types import PgType
 
 CellEncoder = Callable[[Any], bytes]
@@ -64,10 +64,7 @@ def _pack_double(word: int) -> bytes:
 
 
 def _format_double(word: int) -> bytes:
-    [number] = struct.unpack(">d", _pack_double(word))
-    if number != 0 and not 1e-4 <= abs(number) < 1e15:
-        raise ValueError(f"the text of {number} has an exponent or no digits")
-    return repr(number).removesuffix(".0").encode()
+    return format_double(*struct.unpack(">d", _pack_double(word))).encode()
 
 
 def _format_timestamp(word: int) -> bytes:

@@ -5,8 +5,10 @@ needs DuckDB's types or the session's time zone. `encode_values` turns its Arrow
 Only Arrow and NumPy kernels touch the rows of a large result.
 """
 
+import math
 import re
 from collections.abc import Callable, Sequence
+from fractions import Fraction
 from functools import partial
 from typing import NamedTuple
 
@@ -36,7 +38,7 @@ _TEXT_EXPRESSIONS = {
     pg_types.BOOL: "CASE WHEN {0} THEN 't' WHEN NOT {0} THEN 'f' END",
     pg_types.BYTEA: "'\\x' || lower(hex({0}))",
     pg_types.FLOAT4: format_text(Expression("{0}", pg_types.FLOAT4)),
-    pg_types.FLOAT8: format_text(Expression("{0}", pg_types.FLOAT8)),
+    pg_types.FLOAT8: "{0}::DOUBLE",  # Binding the SQL for its text takes 10 ms.
     pg_types.INTERVAL: _INTERVAL_FIELDS,
     pg_types.JSON: _JSON_TEXT,
 }
@@ -64,13 +66,13 @@ _EPOCH_OFFSETS = {
     pg_types.TIMESTAMP: EPOCH_MICROSECONDS,
     pg_types.TIMESTAMPTZ: EPOCH_MICROSECONDS,
 }
-# The magnitudes for which Arrow's text is PostgreSQL's: no exponent, and years of four digits.
+# The magnitudes for which Arrow's text is PostgreSQL's: years of four digits.
 _PLAIN_RANGES = {
-    pg_types.FLOAT8: (1e-4, 1e10),
     pg_types.DATE: (0, 300_000),
     pg_types.TIMESTAMP: (0, 2e16),
     pg_types.TIMESTAMPTZ: (0, 2e16),
 }
+_PLAIN_DOUBLE_RANGE = (1e-4, 1e10)  # Outside it, Arrow and PostgreSQL differ in their use of exponents.
 # Below this, a loop is faster than the kernels' fixed cost.
 _MIN_VECTORIZED_ROW_COUNT = 100
 # The binary format of these is their text, as is that of an enum.
@@ -118,7 +120,7 @@ def format_values(values: pa.Array, pg_type: PgType, is_binary: bool, time_zone:
         return None
     if pg_type is pg_types.BOOL:
         return values.cast(pa.int8()) if is_binary else pc.if_else(values, "t", "f")
-    if is_binary:
+    if is_binary or pg_type is pg_types.FLOAT8:
         return values
     if pa.types.is_integer(values.type):
         return values.cast(pa.string())
@@ -198,7 +200,31 @@ def get_contiguous_bytes(values: pa.Array) -> memoryview:
     return memoryview(data_buffer)[offsets[values.offset] : offsets[values.offset + len(values)]]
 
 
+def format_double(number: float) -> str:
+    """Return the shortest digits that are nearer to `number` than to any other double, as PostgreSQL does."""
+    if not math.isfinite(number):
+        return "NaN" if math.isnan(number) else "Infinity" if number > 0 else "-Infinity"
+    if abs(number) < 1e15:
+        return repr(number).removesuffix(".0")
+    exact = Fraction(abs(number))
+    low, high = (exact + Fraction(math.nextafter(abs(number), 0))) / 2, exact + Fraction(math.ulp(number)) / 2
+    texts = (f"{number:.{digit_count}e}" for digit_count in range(14, 18))
+    return re.sub(r"\.?0*e", "e", next(text for text in texts if low < abs(Fraction(text)) < high))
+
+
+def _format_doubles(values: pa.Array) -> pa.Array:
+    magnitudes, texts = np.abs(values.fill_null(0).to_numpy()), values.cast(pa.string())
+    lowest, highest = _PLAIN_DOUBLE_RANGE
+    is_unusual = ~((magnitudes >= lowest) & (magnitudes < highest) | (magnitudes == 0))
+    if not is_unusual.any():
+        return texts
+    replacements = pa.array(map(format_double, values.filter(is_unusual).to_pylist()), pa.string())
+    return pc.replace_with_mask(texts, pa.array(is_unusual), replacements)
+
+
 def _encode_text(values: pa.Array, pg_type: PgType) -> pa.Array:
+    if pg_type is pg_types.FLOAT8:
+        return _format_doubles(values)
     if pg_type is pg_types.INTERVAL:
         return _format_intervals(values)
     if pg_type is pg_types.NUMERIC:

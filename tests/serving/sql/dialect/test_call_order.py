@@ -79,6 +79,7 @@ def test_order_reaches_partitions_and_correlated_limits(reference, gateways):
         "routes, unnest(ARRAY[id, lane, 3]) stop",
         "routes, generate_series(lane, id) stop",
         "routes JOIN json_array_elements_text(to_json(stops)) stop ON true",
+        "(SELECT id, stop FROM routes, unnest(stops) stop) s",
     ],
 )
 def test_limit_over_one_call_needs_no_sort_and_no_join(gateways, source):

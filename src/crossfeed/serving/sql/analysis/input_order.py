@@ -19,6 +19,7 @@ _ORDERED_PREFIXES = (
     "last_value",
     "nth_value",
 )
+_COMPARISONS = ("=", "<>", "<", "<=", ">", ">=")
 _RANKING_FUNCTIONS = ("rank", "dense_rank", "percent_rank", "cume_dist")
 _PARTITION_START = tree.FrameBound(None, "UNBOUNDED PRECEDING")
 _PARTITION_END = tree.FrameBound(None, "UNBOUNDED FOLLOWING")
@@ -139,7 +140,7 @@ class InputOrder:
         """Give each source of `select` a column for each of its sort keys, and return those."""
         keys: list[tree.SortKey] = []
         unnumbered_aliases: list[str] = []
-        self._is_streamed &= select.condition is None  # A condition can become a join.
+        self._is_streamed &= _is_plain_condition(select.condition)
 
         def expose_order(source: tree.Source) -> tree.Source:
             if isinstance(source, tree.Join):
@@ -265,6 +266,18 @@ def _reads_only_source(node: tree.Scalar | None, alias: str) -> bool:
     if isinstance(node, tree.ColumnReference):
         return node.alias == alias
     return node is None or isinstance(node, tree.Constant | tree.Parameter)
+
+
+def _is_plain_condition(node: tree.Scalar | None) -> bool:
+    """Return whether `node` only compares columns with constants. Another condition can become a join."""
+    if isinstance(node, tree.Operation) and node.kind is tree.OperationKind.AND:
+        return all(map(_is_plain_condition, node.arguments))
+    if isinstance(node, tree.FunctionCall) and node.operator in _COMPARISONS:
+        column, constant = sorted(node.arguments, key=lambda item: not isinstance(item, tree.ColumnReference))
+        return isinstance(column, tree.ColumnReference) and isinstance(
+            constant, tree.Constant | tree.Parameter
+        )
+    return node is None
 
 
 def _joins_function_with_view(select: tree.Select) -> bool:

@@ -98,7 +98,9 @@ def _translate_real_sum(call: Call, value: Expression) -> str:
 def _restore_zero_sign(call: Call, value: Expression, total: str) -> str:
     """DuckDB's sum starts at 0. PostgreSQL's starts at the first value, so it is -0 if all values are."""
     is_negative = get_clauses(call).build_call("bool_and", nodes.build_function("signbit", value.sql))
-    return f"CASE WHEN {total} = 0 AND {is_negative} THEN -abs({total}) ELSE {total} END"
+    sql = f"CASE WHEN {total} = 0 AND {is_negative} THEN -abs({total}) ELSE {total} END"
+    condition = nodes.build_infix(nodes.build_infix(total, "=", "0"), "AND", is_negative)
+    return nodes.mark_operator(sql, "CHECK", total, condition)
 
 
 def _check_finite(sql: str) -> str:
