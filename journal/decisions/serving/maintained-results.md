@@ -1,0 +1,53 @@
+# Maintained results and rollups
+
+## Problem
+
+At 100 million rows a query of the fair mix cost 103 ms of CPU, of which 91 were scans. The tenth of the queries that read all
+history took three quarters of that. Half of a dashboard's queries are repeats, but the result cache ends with each version,
+four times a second. So a repeat read 100 million rows to learn the effect of about 100,000 changes.
+
+## The delta
+
+`scan/deltas.py` computes the signed delta of **any two versions** from their immutable parts. A fact row is left out only if both
+have it live in the same segment, and its slots have equal values in the dimensions' columns that the query reads. Each side is
+a delete bitmap over that version's own segments, so the query's own program runs on it, with the old dimensions for removed rows.
+
+| Option | Why it lost |
+|---|---|
+| The writer emits a log of flat rows for each version | The writer gathers every column of every deleted row, also when nobody reads them. A fan-out of 3M rows would delay its version by 0.5 s. An old transaction needs the log in reverse |
+| The writer updates the results | It has no DuckDB and no kernel, and a version would wait for up to 500 results, of which a tenth are read before the next |
+| Partial results for each segment | Every segment loses rows in every version, since a tenth of the updates are uniform |
+| Versions of each result, for old transactions | Not needed: the delta is symmetric, so a later result answers an earlier version |
+
+The price is that a merged segment is in both sides. Those rows are dense, so they cost less than the scattered deletes.
+`SUBSCRIBE` must cancel them, by comparing the two sides' rows.
+
+## Measures
+
+| Aggregate | Kept as | Why |
+|---|---|---|
+| `count`, exact `sum` | Integers of 64 and 128 bits | |
+| `sum` of doubles | Two fixed-point limbs, from 2^52 down to 2^-72, and a count of the values that fit | See below |
+| `bool_and`, `bool_or`, the guards of errors | Counts of true values | An error then leaves with its row |
+| `min`, `max` | The word | A group is scanned again if a removed row had its extremum and no added row reaches it |
+| Distinct counts, quantiles | Each group's sorted words with counts | One linear merge serves both, and a shard's summaries too |
+
+I first meant to subtract doubles and to bound the error. That fails on small groups: a customer whose only row goes from 5,000 to
+0.01 would show 0.010000000000218, which no order of summation gives. Limbs have no history. If a value does not fit them, such as NaN or 1e-300, the scan runs.
+
+## Rollups
+
+A rollup is the same kind of result, for the scan without its conditions on small columns and without its range of time. Those
+columns and the UTC day become keys. The query's own keys stay, so its time zone needs no rule: a local day merely splits a UTC day in two.
+The ends of the range are scanned. Any rollup with enough keys and measures answers, and one is built with the measures of all scans that have asked for it.
+Extrema are left out, since groups of a few rows lose theirs in every version.
+
+## Sharing
+
+With 16 readers, private results would be built 16 times, and each would be 16 times as far behind. So the writer holds them in shared
+memory, counts the uses of all readers, and lets one reader build. A lookup is one call to the writer, which only scans of 2M rows make.
+The registry republishes the versions that its results pin. Without that, the sharing layer would send their replaced segments again for each query.
+The pinned versions are copies, because the merge policy would take the original for a long transaction and let dead rows pile up.
+
+A result of plain sums with few groups is kept at its first scan, since that costs nothing more. Others wait for the second or third.
+Eviction is by saved rows for each byte, with a half-life of 20,000 lookups.
