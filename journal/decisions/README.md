@@ -88,10 +88,13 @@ Each has the problem, the options, their figures and the choice.
 
 ## serving
 
+- [Compiled scans, tried and removed](serving/compiled-scans.md)
 - [Function templates](serving/function-templates.md)
 - [Applying versions in the gateway](serving/gateway-apply.md) *(superseded)*
 - [The gateway's protocol layer](serving/gateway-protocol.md) *(superseded in part)*
+- [Closing the kernel's gaps](serving/kernel-gaps.md)
 - [Distinct counts, quantiles and very many groups](serving/large-aggregates.md)
+- [Maintained results and rollups](serving/maintained-results.md)
 - [A PostgreSQL without rows in each gateway](serving/private-postgres.md)
 - [A query's fixed cost, and heavy users](serving/query-overhead.md)
 - [Translating PostgreSQL's queries for DuckDB](serving/query-translation.md)

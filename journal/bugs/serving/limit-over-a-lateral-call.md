@@ -28,7 +28,8 @@ Milliseconds on 2M rows with two threads, the least and the greatest of three ru
 | `ORDER BY stop DESC LIMIT 5` | 449-501 | 959-1,136 | 1,084-1,277 |
 | `(SELECT ... FROM v, unnest(stops)) t WHERE id > 1 LIMIT 5` | 17-25 | 1,020-1,282 | 1,016-1,191 |
 
-The last three still sort. A condition above the call can become a join, and DuckDB may exchange its sides.
+The last three sorted, since a condition above the call can become a join, and DuckDB may exchange its sides. The last one no longer
+does: comparisons of columns with constants never become joins.
 
 **Differences that are no faults.** After another join or a `UNION`, PostgreSQL's own order depends on its plan. It may show any of a group's equal `char` values. With one
 expression listed as two keys of `ROLLUP`, the rows are equal, but PostgreSQL treats the two as one in `ORDER BY` and `PARTITION BY`, so that its result is not sorted as requested.

@@ -161,9 +161,11 @@ on and off, and with PostgreSQL.
 
 ## State
 
-Steps 1 to 9 are the commits `72d33bfb..daa46750` of main's history, and are not in the tree: `git cherry-pick` that range to continue. Nobody else has tried to break them.
-Gateways then send plans to query nodes instead of SQL, so both must be upgraded together. No query in PostgreSQL's dialect goes through the text planner
-there. **All three targets are still missed.** The source grew by 3,100 lines, since step 11 has most of the deletions.
+Steps 1 to 9 are in the tree, and [an independent test](../../bugs/serving/typed-plan-errors.md) has found faults that are fixed. Steps 10 and 11 are not done.
+Gateways send plans to query nodes instead of SQL, so both must be upgraded together. No query in PostgreSQL's dialect goes through the text
+planner. **All three targets are still missed.** The source grew by 3,100 lines, since step 11 has most of the deletions. Step 10 must follow
+step 11, because only the parse gives DuckDB's dialect its top groups. [Maintained results](maintained-results.md) and
+[more operators](kernel-gaps.md) have been built on these nodes.
 
 This is the CPU time in milliseconds after each step, for the queries of the first table. Each figure is the median of
 three runs of 200 queries. The machine was busier than for that table, and differences below a fifth are noise.

@@ -64,7 +64,7 @@ class ValueGenerator:
             return self.choose(NUMBERS)
         first = self.build_number(depth - 1)
         second = self.choose([self.build_number(0), self.build_call(self.choose(NUMBER_CONSTANTS))])
-        match self.choose(range(9)):
+        match self.choose(range(8)):
             case 0:
                 condition = self.build_condition(depth - 1)
                 return self.build_call("if({0}, {1}, {2})", condition, first, second, operator="IF")
@@ -77,9 +77,6 @@ class ValueGenerator:
                 return self.build_call(self.choose(["abs({0})", "{0} % 7", "sign({0})"]), first)
             case 4:
                 return first
-            case 5 if depth == 1:
-                quotient = build_binary(first, self.choose(["/", "//", "%"]), second, self.time_zone)
-                return self.choose([quotient, self.build_call("floor({0})", quotient, operator="floor")])
         return build_binary(first, self.choose("+-*"), second, self.time_zone)
 
     def build_condition(self, depth):

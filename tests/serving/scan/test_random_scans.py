@@ -1,14 +1,16 @@
 """The kernel against DuckDB, on random expressions over a table that keeps changing."""
 
+import itertools
 import random
 
 import duckdb
 import pytest
 
-from crossfeed.serving.scan.requests import Aggregate, TopRows
+from crossfeed.model.stored_view import StoredView
+from crossfeed.serving.scan.requests import Aggregate, Call, TopRows
 from crossfeed.serving.scan.scan import Scan
 from tests.serving.scan.random_values import NUMBERS, TIMES, ValueGenerator, build_view, change_relation
-from tests.serving.store.reference import ComparedTable, format_value
+from tests.serving.store.reference import ComparedTable, build_binary, format_value
 
 
 def check_top_rows(table, generator, conditions):
@@ -60,3 +62,20 @@ def test_scans_equal_duckdb_through_changes(context, pool, seed):
             check_top_rows(table, generator, conditions)
     table.check_rows()
     assert kernel_count > 30 or any("hash" in item.sql for item in table.view.filters)
+
+
+def test_quotients_and_floors_equal_duckdb(context, pool):
+    generator = random.Random(0)
+    table, kernel_count = ComparedTable(context, pool, StoredView(build_view(generator).fact, ())), 0
+    change_relation(table, generator, "fact", 2500, 6000)
+    customer, carrier, amount, _, tiny, large, _, weight, ratio, *_ = NUMBERS
+    divisors = ["1", "7", "-3", "2.5", build_binary(carrier, "+", "1"), build_binary(weight, "+", "5.25")]
+    for dividend in (customer, amount, tiny, large, weight, ratio, build_binary(amount, "+", "500")):
+        for operator, divisor in itertools.product(["/", "//", "%"], divisors):
+            quotient = build_binary(dividend, operator, divisor)
+            floor = Call("floor({0})", (quotient,), "floor")
+            table.check_rows([], [quotient, floor])
+            kernel_count += table.check_groups(
+                [], [build_binary(floor, "*", "250")], [Aggregate("max", quotient)]
+            )
+    assert kernel_count > 30
