@@ -70,7 +70,7 @@ def is_finished_in_arrow(monkeypatch):
         "SELECT name, round(avg(amount), 2), avg(i) FROM t WHERE {} GROUP BY 1 ORDER BY avg(amount), 1",
         "SELECT name FROM t WHERE {} GROUP BY 1 HAVING sum(amount) > -3.5 OR count(*) <> 12 ORDER BY 1",
         "SELECT DISTINCT name FROM t WHERE {} ORDER BY 1 LIMIT 3",
-        "SELECT count(*) - count(name), coalesce(sum(amount), 0.00), 100.0 * count(i) FROM t WHERE {}",
+        "SELECT count(*) - count(name), coalesce(max(i), 0), 100.0 * count(i) FROM t WHERE {}",
         "SELECT name, sum(amount) / nullif(count(amount), 0) FROM t WHERE {} GROUP BY 1 ORDER BY 1",
         "SELECT CASE WHEN i > 9 THEN i * 2 WHEN amount < 0 THEN i - 7 END FROM t WHERE {} ORDER BY i",
         "SELECT i, weight FROM t WHERE {} ORDER BY weight DESC, i",

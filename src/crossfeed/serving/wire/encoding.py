@@ -208,7 +208,8 @@ def format_double(number: float) -> str:
         return repr(number).removesuffix(".0")
     exact = Fraction(abs(number))
     low, high = (exact + Fraction(math.nextafter(abs(number), 0))) / 2, exact + Fraction(math.ulp(number)) / 2
-    texts = (f"{number:.{digit_count}e}" for digit_count in range(14, 18))
+    # At a power of two, the shortest digits need not be the nearest ones of their length.
+    texts = [repr(number)] * (abs(number) >= 1e16) + [f"{number:.{count}e}" for count in range(14, 18)]
     return re.sub(r"\.?0*e", "e", next(text for text in texts if low < abs(Fraction(text)) < high))
 
 

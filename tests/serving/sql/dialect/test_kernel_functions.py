@@ -52,7 +52,7 @@ def test_variance_of_nearly_equal_values_keeps_its_digits(gateway):
 
 def test_doubles_have_the_text_of_postgres(reference, gateway):
     def fetch_texts(connection):
-        result = connection.execute("SELECT magnitude, power, weight FROM samples ORDER BY id").pgresult
+        result = connection.execute("SELECT magnitude, power, power::text FROM samples ORDER BY id").pgresult
         return [result.get_value(row, column) for row in range(result.ntuples) for column in range(3)]
 
     with reference.connect() as expected, gateway.connect() as actual:

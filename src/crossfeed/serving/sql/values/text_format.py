@@ -157,6 +157,9 @@ def _format_float(number: str, digit_count: int) -> str:
     """PostgreSQL uses an exponent from 10 ** `digit_count` on, which is earlier than DuckDB does."""
     duckdb_type = "FLOAT" if digit_count == 6 else "DOUBLE"
     candidates = ", ".join(f"printf('%.{digit_count + extra}e', {number})" for extra in range(-1, 3))
+    if duckdb_type == "DOUBLE":  # At a power of two, the shortest digits need not be the nearest ones.
+        own_digits = rf"regexp_replace(CAST({number} AS VARCHAR), '^(-?\d)e', '\1.0e')"
+        candidates = f"if(abs({number}) >= 1e21, {own_digits}, '0.0e0'), {candidates}"
     mantissa = "abs(CAST(replace(split_part(digits, 'e', 1), '.', '') AS BIGINT))"
     exponent = "(CAST(split_part(digits, 'e', 2) AS INTEGER) + strpos(digits, '.') - strpos(digits, 'e') + 1)"
     # PostgreSQL rejects digits that lie exactly between two floats, so numbers on both sides must read back.
