@@ -8,11 +8,13 @@ import itertools
 
 import pyarrow as pa
 import pymongo
+from pyiceberg.manifest import DataFileContent
 
 from crossfeed.testbed.clickhouse import ClickHouseServer
 from crossfeed.testbed.servers import MinioServer, MongoServer, PostgresServer
 from tests.sources.clickhouse import database as clickhouse
 from tests.sources.delta.lake import Lake
+from tests.sources.iceberg import warehouse as iceberg
 from tests.sources.mongodb import helpers as mongodb
 from tests.sources.mysql import database as mysql
 from tests.sources.postgres import database as postgres
@@ -136,6 +138,28 @@ class S3DeltaStore(DeltaStore):
         return Lake.on_server(resources.enter_context(MinioServer(directory)), "lake")
 
 
+class IcebergStore:
+    """A commit is an equality delete and a data file, as Flink writes them. Every 15th is a compaction."""
+
+    def __init__(self, resources, directory):
+        self._warehouse = iceberg.Warehouse(directory)
+        self._table, self._rows, self._paths = self._warehouse.create_table(), {}, []
+        self.source = self._warehouse.source
+
+    def commit(self, writes):
+        self._rows |= writes
+        files, removed_paths = [], []
+        if len(self._paths) >= 30:
+            writes, removed_paths, self._paths = self._rows, self._paths, []
+        else:
+            keys = pa.table({"id": list(writes)})
+            files.append(iceberg.write_rows(self._table, keys, DataFileContent.EQUALITY_DELETES))
+        rows = [dict(zip(COLUMNS, (key, *row), strict=True)) for key, row in writes.items() if row]
+        files.append(iceberg.write_rows(self._table, pa.Table.from_pylist(rows, iceberg.SCHEMA)))
+        self._paths += [file.file_path for file in files]
+        self._warehouse.commit_files(self._table, files, removed_paths)
+
+
 class ClickHouseStore:
     def __init__(self, resources, directory):
         self._database = clickhouse.Database(resources.enter_context(ClickHouseServer(directory)).url)
@@ -161,6 +185,7 @@ STORES = {
     "mongodb": MongoStore,
     "valkey": ValkeyStore,
     "delta": DeltaStore,
+    "iceberg": IcebergStore,
     "clickhouse": ClickHouseStore,
 }
 

@@ -23,7 +23,8 @@ def assign_position_scopes(catalog: Catalog, config: Config) -> Catalog:
             own_scopes = {
                 shard_id.source: PositionScope(tuple(sorted({table.name for table in tables})))
                 for shard_id, tables in definition.get_tables_by_shard().items()
-                if shard_id.source in config.sources and config.sources[shard_id.source].type == "delta"
+                if shard_id.source in config.sources
+                and config.sources[shard_id.source].type in ("delta", "iceberg")
             }
             own_scopes = continue_scopes(last_scopes.get(definition.name, {}), own_scopes)
             if scopes := continue_scopes(exported_scopes, own_scopes):

@@ -217,7 +217,7 @@ def _describe_validation_error(path: Path, document: dict[str, Any], details: Er
         case "union_tag_invalid" | "union_tag_not_found":
             given = document["sources"][location[1]].get("type")
             problem = "is missing" if given is None else f"cannot be {given!r}"
-            hint = 'Use "postgres", "mysql", "mongodb", "valkey", "delta" or "clickhouse".'
+            hint = 'Use "postgres", "mysql", "mongodb", "valkey", "delta", "iceberg" or "clickhouse".'
             return ConfigError(f"{path}: {key}.type {problem}", hint)
         case "list_type":
             return ConfigError(f"{path}: {key} must be a list", f'Write {location[-1]} = ["..."].')

@@ -161,6 +161,22 @@ class DeltaConfig(BaseSourceConfig):
     storage_options: dict[str, str] = Field(default={}, repr=False)
 
 
+class IcebergTableConfig(TableConfig):
+    """`primary_key` defaults to the table's identifier fields."""
+
+    primary_key: list[str] = []
+
+
+class IcebergConfig(BaseSourceConfig):
+    """A URL leads to a catalog. `catalog_options` are PyIceberg's properties for it and for its files."""
+
+    type: Literal["iceberg"]
+    catalog: str = "default"
+    namespace: str = Field(default="default", min_length=1)
+    tables: dict[str, IcebergTableConfig] = {}
+    catalog_options: dict[str, str] = Field(default={}, repr=False)
+
+
 class ClickHouseConfig(BaseSourceConfig):
     type: Literal["clickhouse"]
     tables: dict[str, WarehouseTableConfig] = {}
@@ -168,6 +184,12 @@ class ClickHouseConfig(BaseSourceConfig):
 
 
 SourceConfig = Annotated[
-    PostgresConfig | MySqlConfig | MongoConfig | ValkeyConfig | DeltaConfig | ClickHouseConfig,
+    PostgresConfig
+    | MySqlConfig
+    | MongoConfig
+    | ValkeyConfig
+    | DeltaConfig
+    | IcebergConfig
+    | ClickHouseConfig,
     Field(discriminator="type"),
 ]

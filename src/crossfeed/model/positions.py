@@ -15,7 +15,7 @@ class Position(msgspec.Struct, frozen=True):
         generation: Starts at 1 and rises when the source's log is replaced.
         offset: Orders the positions of one generation. Fits in 64 unsigned bits.
         text: The position in the source's own notation, as `crossfeed.positions` shows it.
-        table_texts: Replaces `text` for a store that has one log per table.
+        table_texts: Replaces `text` for a store that has one log per table. Each may begin with `NAME=`.
     """
 
     generation: int
@@ -33,7 +33,9 @@ class Position(msgspec.Struct, frozen=True):
             return self.text
         if len(table_names) == 1:
             return self.table_texts[next(iter(table_names))]
-        return ",".join(f"{name}={self.table_texts[name]}" for name in sorted(table_names))
+        return ",".join(
+            f"{name}={self.table_texts[name].removeprefix(f'{name}=')}" for name in sorted(table_names)
+        )
 
 
 class Checkpoint(msgspec.Struct, frozen=True):

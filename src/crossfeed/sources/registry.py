@@ -16,6 +16,7 @@ _CONNECTOR_CLASSES = {
     "mongodb": "crossfeed.sources.mongodb.source:MongoSource",
     "valkey": "crossfeed.sources.valkey.source:ValkeySource",
     "delta": "crossfeed.sources.delta.source:DeltaSource",
+    "iceberg": "crossfeed.sources.iceberg.source:IcebergSource",
     "clickhouse": "crossfeed.sources.clickhouse.source:ClickHouseSource",
 }
 

@@ -1,12 +1,12 @@
-"""What the Delta Lake and ClickHouse connectors share.
+"""What the Delta Lake, Iceberg and ClickHouse connectors share.
 
-Both poll, and neither store enforces a primary key, so the key comes from the configuration and the
+They poll, and none of these stores enforces a primary key, so the key comes from the configuration and the
 connector checks it.
 """
 
 import math
 from abc import abstractmethod
-from collections.abc import Collection, Generator, Iterable, Iterator, Mapping
+from collections.abc import Collection, Generator, Iterable, Iterator, Mapping, Sequence
 from functools import cache
 from typing import Any
 
@@ -28,20 +28,25 @@ BATCH_BYTE_COUNT = 32 << 20
 
 
 def resolve_primary_key(
-    context: ShardContext[Any], table_name: str, column_names: Collection[str], unsupported: Mapping[str, str]
+    context: ShardContext[Any],
+    table_name: str,
+    column_names: Collection[str],
+    unsupported: Mapping[str, str],
+    default_key: Sequence[str] = (),
 ) -> tuple[str, ...]:
-    """Return the table's configured primary key, spelled as in `column_names`."""
+    """Return the table's configured primary key, or else `default_key`, spelled as in `column_names`."""
     section_name = table_name if table_name.isidentifier() else f'"{table_name}"'
     section = f"[sources.{context.source_name}.tables.{section_name}]"
     declared_name = match_name(table_name, context.config.tables)
-    if declared_name is None:
+    declared_key = context.config.tables[declared_name].primary_key if declared_name else ()
+    if not (declared_key or default_key):
         raise ConfigError(
             f"{context.label}: table {table_name!r} has no primary_key in the configuration",
             f'Add the section {section} with primary_key = ["COLUMN"], naming the columns that identify '
             f"a row. The columns are: {', '.join(column_names)}.",
         )
     key_names = []
-    for name in context.config.tables[declared_name].primary_key:
+    for name in declared_key or default_key:
         column_name = match_name(name, column_names)
         if column_name is None:
             reason = unsupported.get(match_name(name, unsupported) or "", "it does not exist")
@@ -78,6 +83,12 @@ _get_shared_database = cache(connect_duckdb)
 def open_cursor() -> duckdb.DuckDBPyConnection:
     """Open a connection for small queries. It shares one database, whose creation takes about 25 ms."""
     return _get_shared_database().cursor()
+
+
+@cache
+def get_sql_type(arrow_type: pa.DataType) -> str:
+    with open_cursor() as connection:
+        return str(connection.from_arrow(pa.schema([("value", arrow_type)]).empty_table()).types[0])
 
 
 def format_as_text(values: pa.Array | pa.ChunkedArray, sql_type: str) -> pa.ChunkedArray:

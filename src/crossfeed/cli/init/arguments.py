@@ -4,6 +4,7 @@ import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from urllib.parse import parse_qsl
 
 from crossfeed.config.loader import FILE_REFERENCE_PATTERN, expand_variables
 from crossfeed.model.errors import ConfigError
@@ -14,6 +15,7 @@ _SOURCE_TYPES = {
     **dict.fromkeys(("mongodb", "mongodb+srv"), "mongodb"),
     **dict.fromkeys(("valkey", "valkeys", "redis", "rediss"), "valkey"),
     **dict.fromkeys(("clickhouse", "http", "https"), "clickhouse"),
+    **{f"iceberg+{scheme}": "iceberg" for scheme in ("http", "https", "sqlite", "postgresql+psycopg")},
     **dict.fromkeys(("s3", "s3a", "file"), "delta"),
 }
 _ARGUMENT_PATTERN = re.compile(r"(?:([A-Za-z_][A-Za-z0-9_-]{0,62})=)?(.*)", re.DOTALL)
@@ -31,12 +33,14 @@ class SourceArgument:
     Attributes:
         urls: One per shard, for connecting.
         written_urls: The same URLs for the file, with `${VARIABLE}` for each secret.
+        settings: The other keys of the source's section.
     """
 
     name: str
     type: str
     urls: list[str] = field(default_factory=list, repr=False)
     written_urls: list[str] = field(default_factory=list)
+    settings: dict[str, str] = field(default_factory=dict)
 
 
 def parse_arguments(arguments: Sequence[str]) -> list[SourceArgument]:
@@ -52,8 +56,8 @@ def parse_arguments(arguments: Sequence[str]) -> list[SourceArgument]:
         elif (source_type := _SOURCE_TYPES.get(url.partition("://")[0], "")) == "" or "://" not in url:
             raise ConfigError(
                 f"{label} is neither a source's URL nor an existing directory",
-                "Use postgresql://, mysql://, mongodb://, valkey://, redis://, http:// (ClickHouse), or "
-                "s3:// or a directory that contains Delta tables.",
+                "Use postgresql://, mysql://, iceberg+https://, mongodb://, valkey://, redis://, http:// "
+                "(ClickHouse), or s3:// or a directory that contains Delta tables.",
             )
         source = sources.setdefault(
             (name or source_type).lower(), SourceArgument(name or source_type, source_type)
@@ -63,6 +67,11 @@ def parse_arguments(arguments: Sequence[str]) -> list[SourceArgument]:
                 f"{label} repeats the source name {source.name!r}",
                 "Write NAME=URL, with another NAME for each source. Shards share a NAME and differ in URL.",
             )
+        if source_type == "iceberg":
+            source.settings = dict(parse_qsl(url.partition("?")[2]))
+            if not source.settings.keys() <= {"catalog", "namespace"}:
+                raise ConfigError(f"{label} has a parameter other than catalog and namespace")
+            url, text = (item.removeprefix("iceberg+").partition("?")[0] for item in (url, text))
         source.urls.append(url)
         source.written_urls.append(_replace_secrets(source, text, secrets))
     return list(sources.values())

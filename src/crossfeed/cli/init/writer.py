@@ -37,6 +37,7 @@ _NOTES = {
     "mongodb": _SAMPLED_NOTE,
     "valkey": _SAMPLED_NOTE,
     "delta": _GUESSED_KEY_NOTE,
+    "iceberg": _GUESSED_KEY_NOTE,
     "clickhouse": _GUESSED_KEY_NOTE,
 }
 
@@ -76,8 +77,10 @@ def write_starting_config(arguments: Sequence[str], path: Path) -> None:
 
 def _create_source(argument: SourceArgument, tables: Sequence[DiscoveredTable], shard: int = 0) -> Source:
     declarations = {table.name_parts[0]: table.declaration for table in tables if table.declaration}
-    settings = {"type": argument.type, "urls": argument.urls} | (
-        {"tables": declarations} if declarations else {}
+    settings = (
+        {"type": argument.type, "urls": argument.urls}
+        | argument.settings
+        | ({"tables": declarations} if declarations else {})
     )
     config: SourceConfig = TypeAdapter(SourceConfig).validate_python(settings)
     return create_source(argument.name, shard, config, create_pipeline_id())
@@ -112,6 +115,7 @@ def _format_source(source: _InspectedSource) -> str:
     argument = source.argument
     section = f"sources.{argument.name}"
     lines = [f"[{section}]", f'type = "{argument.type}"', f"urls = {_format_value(argument.written_urls)}"]
+    lines += [f"{key} = {_format_value(value)}" for key, value in argument.settings.items()]
     lines += [_NOTES[argument.type]] if argument.type in _NOTES else []
     lines += map(_format_comment, source.problems)
     for table in source.tables:

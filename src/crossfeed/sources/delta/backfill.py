@@ -11,18 +11,13 @@ import pyarrow as pa
 from crossfeed.model.positions import LogOffset
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.delta.actions import DataFile
-from crossfeed.sources.delta.data_files import (
-    DataFileReader,
-    get_row_group_bounds,
-    has_unbounded_values,
-    open_parquet_file,
-    read_ahead,
-)
+from crossfeed.sources.delta.data_files import DataFileReader, open_parquet_file
 from crossfeed.sources.delta.directory import TableDirectory
-from crossfeed.sources.delta.pruning import build_conditions
 from crossfeed.sources.delta.schema import DeltaColumn
 from crossfeed.sources.delta.snapshot import Snapshot
-from crossfeed.sources.delta.split_reader import SplitReader
+from crossfeed.sources.lake.parquet import get_row_group_bounds, has_unbounded_values, read_ahead
+from crossfeed.sources.lake.pruning import build_conditions
+from crossfeed.sources.lake.split_reader import SplitReader
 from crossfeed.sources.log_filter import filter_rows
 from crossfeed.sources.reads import Chunk, limit_chunk_row_count
 

@@ -5,7 +5,8 @@ from functools import lru_cache
 
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.sources.delta.actions import Commit, decode_actions
-from crossfeed.sources.delta.directory import READ_THREAD_COUNT, StoredFile, TableDirectory
+from crossfeed.sources.delta.directory import StoredFile, TableDirectory
+from crossfeed.sources.lake.parquet import READ_THREAD_COUNT
 
 _FINGERPRINT_BYTE_COUNT = 512
 _OPEN_FILE_COUNT = 64

@@ -1,6 +1,6 @@
 """Conversion of stored values and partition values to the Arrow types that carry their columns."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 
 import duckdb
 import pyarrow as pa
@@ -12,6 +12,7 @@ from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.delta.partition_times import resolve_partition_text
 from crossfeed.sources.delta.schema import DeltaColumn
 from crossfeed.sources.error_cells import Cells, convert_cells
+from crossfeed.sources.lake.parquet import get_field_id, map_fields
 from crossfeed.sources.nested_values import format_cells
 from crossfeed.sources.warehouse import open_cursor
 
@@ -41,11 +42,6 @@ def parse_partition_value(text: str | None, column: DeltaColumn) -> Cells:
     return convert_values(result[0].combine_chunks(), column)
 
 
-def get_field_id(field: pa.Field) -> int | None:
-    text = (field.metadata or {}).get(b"PARQUET:field_id")
-    return None if text is None else int(text)
-
-
 def _build_empty_cell(column: DeltaColumn, cause: CellError | None) -> Cells:
     return Cells(pa.nulls(1, get_arrow_type(column.sql_type)), pa.array([cause], pa.uint8()))
 
@@ -62,13 +58,6 @@ def _cast_values(values: pa.Array, column: DeltaColumn) -> pa.Array:
     return values if values.type == column.logical_type else values.view(column.logical_type)
 
 
-def remove_view_types(stored_type: pa.DataType) -> pa.DataType:
-    replacements = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
-    return replacements.get(stored_type) or _map_fields(
-        stored_type, lambda field: field.with_type(remove_view_types(field.type))
-    )
-
-
 def _rename_fields(stored_type: pa.DataType, names: Mapping[int | None, str]) -> pa.DataType:
     """Return `stored_type` with the `names` of its nested fields' ids."""
 
@@ -76,12 +65,4 @@ def _rename_fields(stored_type: pa.DataType, names: Mapping[int | None, str]) ->
         renamed = field.with_name(names.get(get_field_id(field), field.name))
         return renamed.with_type(_rename_fields(field.type, names))
 
-    return _map_fields(stored_type, rename_field)
-
-
-def _map_fields(stored_type: pa.DataType, map_field: Callable[[pa.Field], pa.Field]) -> pa.DataType:
-    if pa.types.is_struct(stored_type):
-        return pa.struct(map(map_field, stored_type))
-    if pa.types.is_map(stored_type):
-        return pa.map_(map_field(stored_type.key_field), map_field(stored_type.item_field))
-    return pa.list_(map_field(stored_type.value_field)) if pa.types.is_list(stored_type) else stored_type
+    return map_fields(stored_type, rename_field)

@@ -1,8 +1,6 @@
 """Decoding of Parquet data files. Backfill and the feed both use it, so their values are identical."""
 
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import suppress
-from itertools import chain, islice
 
 import numpy as np
 import pyarrow as pa
@@ -10,16 +8,13 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from crossfeed.model.concurrency import ItemT, map_in_threads
 from crossfeed.model.errors import DataError
 from crossfeed.model.names import match_name
 from crossfeed.model.schema import Column, TableSchema
 from crossfeed.sources.delta.actions import DataFile, DeletionVector
 from crossfeed.sources.delta.conversion import (
     convert_values,
-    get_field_id,
     parse_partition_value,
-    remove_view_types,
 )
 from crossfeed.sources.delta.deletion_vectors import (
     RECORD_OVERHEAD,
@@ -27,44 +22,26 @@ from crossfeed.sources.delta.deletion_vectors import (
     decode_vector_record,
     get_vector_path,
 )
-from crossfeed.sources.delta.directory import READ_THREAD_COUNT, TableDirectory
-from crossfeed.sources.delta.pruning import ColumnStatistics, Conditions, find_possible_matches
+from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.schema import DeltaColumn
-from crossfeed.sources.delta.split_reader import IndexedRows
 from crossfeed.sources.error_cells import Cells, build_rows
+from crossfeed.sources.lake.parquet import (
+    get_field_id,
+    has_unbounded_values,
+    open_parquet,
+    read_ahead,
+    read_batches,
+)
+from crossfeed.sources.lake.pruning import Conditions
+from crossfeed.sources.lake.split_reader import IndexedRows
 
-_DECODED_BATCH_BYTE_COUNT = 4 << 20
-_FIRST_BATCH_ROW_COUNT = 32
 _CHANGE_TYPE_COLUMN = "_change_type"
 _CHANGE_TYPES = pa.array(["insert", "update_postimage", "delete", "update_preimage"])
 _CHANGE_WEIGHTS = np.array([1, 1, -1, -1], np.int8)
 
 
 def open_parquet_file(directory: TableDirectory, file: DataFile) -> pq.ParquetFile:
-    return pq.ParquetFile(
-        pa.PythonFile(directory.open_file(file.path), "r"),
-        buffer_size=2 << 20,
-        pre_buffer=False,
-        coerce_int96_timestamp_unit="us",
-    )
-
-
-def get_row_group_bounds(parquet_file: pq.ParquetFile) -> list[tuple[int, int]]:
-    """Return the `(start, stop)` row indexes of each row group."""
-    row_counts = [parquet_file.metadata.row_group(i).num_rows for i in range(parquet_file.num_row_groups)]
-    return [
-        (int(stop) - count, int(stop)) for count, stop in zip(row_counts, np.cumsum(row_counts), strict=True)
-    ]
-
-
-def has_unbounded_values(table: TableSchema) -> bool:
-    return not {pa.large_string(), pa.large_binary()}.isdisjoint(table.arrow_schema.types)
-
-
-def read_ahead(reads: Iterable[Iterator[ItemT]]) -> Iterator[ItemT]:
-    """Chain lazy reads of files. Their first two batches are read concurrently, to hide latency."""
-    started_reads = map_in_threads(lambda read: chain(list(islice(read, 2)), read), reads, READ_THREAD_COUNT)
-    return chain.from_iterable(started_reads)
+    return open_parquet(directory.open_file(file.path))
 
 
 class DataFileReader:
@@ -119,38 +96,17 @@ class DataFileReader:
                 stored_names[name] = stored_name
             else:
                 constants[name] = parse_partition_value(key and partition_values[key], column)
-        selected_names = [*stored_names.values(), *extra_names]
-        may_match = find_possible_matches(
-            self._conditions,
-            parquet_file.num_row_groups,
-            lambda name: _list_statistics(parquet_file, stored_names.get(name)),
-        )
-        for group_index, (offset, group_stop) in enumerate(get_row_group_bounds(parquet_file)):
-            if max(offset, start) >= min(group_stop, stop) or not may_match[group_index]:
-                continue
-            row_size = parquet_file.metadata.row_group(group_index).total_byte_size / (group_stop - offset)
-            batch_size = max(1, min(32_768, int(_DECODED_BATCH_BYTE_COUNT / (row_size + 1))))
-            first_size = _FIRST_BATCH_ROW_COUNT if self._has_unbounded_values else batch_size
-            for batch in parquet_file.iter_batches(first_size, [group_index], selected_names, False):
-                # The row group's size counts a dictionary's values once, so only decoded rows show theirs.
-                fitting_count = _DECODED_BATCH_BYTE_COUNT * batch.num_rows // (batch.nbytes + 1) + 1
-                parquet_file.reader.set_batch_size(min(batch_size, fitting_count, 32 * batch.num_rows))
-                indexes = np.arange(offset, offset + batch.num_rows)
-                first, last = np.searchsorted(deleted_indexes, [offset, offset + batch.num_rows])
-                is_kept = (indexes >= start) & (indexes < stop)
-                is_kept[deleted_indexes[first:last] - offset] = False
-                offset += batch.num_rows
-                kept = batch if is_kept.all() else _remove_view_types(batch).filter(is_kept)
-                repetitions = np.zeros(int(is_kept.sum()), np.int32)
-                cells = {
-                    name: Cells(*(array.take(repetitions) for array in constants[name]))
-                    if name in constants
-                    else convert_values(kept[stored_names[name]], column)
-                    for name, column in self._columns.items()
-                }
-                yield self._build_rows(file, cells, kept, stored_names), kept, indexes[is_kept]
-                if offset >= stop:
-                    break
+        selected_names = stored_names | {name: name for name in extra_names}
+        arguments = (self._conditions, deleted_indexes, range(start, stop), self._has_unbounded_values)
+        for kept, indexes in read_batches(parquet_file, selected_names, *arguments):
+            repetitions = np.zeros(len(indexes), np.int32)
+            cells = {
+                name: Cells(*(array.take(repetitions) for array in constants[name]))
+                if name in constants
+                else convert_values(kept[stored_names[name]], column)
+                for name, column in self._columns.items()
+            }
+            yield self._build_rows(file, cells, kept, stored_names), kept, indexes
 
     def _build_rows(
         self,
@@ -181,25 +137,6 @@ class DataFileReader:
         if indexes is None:
             raise DataError(f"{self._directory.label} has a corrupt deletion vector: {location}")
         return np.frombuffer(indexes.to_array(), np.int64)
-
-
-def _remove_view_types(batch: pa.RecordBatch) -> pa.RecordBatch:
-    """deltalake's merges store string views, which Arrow cannot filter."""
-    return batch.cast(pa.schema(field.with_type(remove_view_types(field.type)) for field in batch.schema))
-
-
-def _list_statistics(parquet_file: pq.ParquetFile, stored_name: str | None) -> list[ColumnStatistics]:
-    """Return the statistics of a top-level column in each row group."""
-    schema, results = parquet_file.schema, [ColumnStatistics()] * parquet_file.num_row_groups
-    indexes = [i for i in range(len(schema)) if schema.column(i).path == schema.column(i).name == stored_name]
-    for group_index in range(len(results) if indexes else 0):
-        group = parquet_file.metadata.row_group(group_index)
-        if statistics := group.column(indexes[0]).statistics:
-            with suppress(ValueError, OverflowError):  # A bound is a cut UTF-8 sequence, or an extreme date.
-                results[group_index] = ColumnStatistics.from_values(
-                    statistics.min, statistics.max, statistics.null_count, group.num_rows
-                )
-    return results
 
 
 def _find_stored_name(column: DeltaColumn, parquet_file: pq.ParquetFile) -> str | None:

@@ -1,9 +1,7 @@
 """Rate-limited access to the files of one Delta table, on a local disk or in an object store."""
 
-import io
 import posixpath
 import re
-import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cached_property
@@ -21,12 +19,10 @@ from crossfeed.config.sources import DeltaConfig
 from crossfeed.model.errors import ConfigError, DataError, LogGapError, TransientError
 from crossfeed.model.names import match_name
 from crossfeed.sources.context import ShardContext
+from crossfeed.sources.lake.stored_file import StoredFile
 from crossfeed.sources.rate_limit import ResultT, ThrottledError
 
-READ_THREAD_COUNT = 4
-
 _DEFAULT_CLIENT_OPTIONS = {"connect_timeout": "5s", "read_timeout": "5s", "timeout": "5m", "max_retries": "1"}
-_TAIL_BYTE_COUNT = 64 << 10  # What the Parquet reader asks for first.
 _RESPONSE_HEADER_BYTE_COUNT = 590  # The library does not expose headers. MinIO's take 540 to 630 bytes.
 _LISTING_ENTRY_BYTE_COUNT = 240
 _LISTING_PAGE_SIZE = 1000
@@ -107,7 +103,7 @@ class TableDirectory:
         self.context.record_bytes(len(entries) * _LISTING_ENTRY_BYTE_COUNT * self._is_remote)
         return [entry.base_name for entry in entries]
 
-    def open_file(self, uri: str) -> "StoredFile":
+    def open_file(self, uri: str) -> StoredFile:
         """Open a file that the log names by `uri`."""
         path, handler = posixpath.normpath(unquote(uri)), self._handler
         if re.match(r"[a-z][a-z\d+.-]*:/|/", uri):
@@ -120,7 +116,9 @@ class TableDirectory:
                     "Capture the original table, or a deep clone of it.",
                 )
             path, handler = str(_normalize_uri(uri).relative_to(root)), self._parent_handler
-        return StoredFile(self.send_request(lambda: handler.open_input_file(path)), self)
+        return StoredFile(
+            self.send_request(lambda: handler.open_input_file(path)), self.context, self.send_request
+        )
 
     @contextmanager
     def translate_errors(self) -> Iterator[None]:
@@ -168,43 +166,3 @@ def _normalize_uri(uri: str) -> PurePosixPath:
     scheme, bucket, path, *_ = urlsplit(uri)
     scheme = {"": "file", "s3a": "s3"}.get(scheme, scheme)
     return PurePosixPath(f"{scheme}:{bucket}", posixpath.normpath(f"/{unquote(path)}").lstrip("/"))
-
-
-class StoredFile(io.RawIOBase):
-    """A file whose reads are requests. It keeps its last bytes, which are all of a small file."""
-
-    def __init__(self, file: pa.PythonFile, directory: TableDirectory) -> None:
-        self.size: int = file.size()
-        self._file = file
-        self._directory = directory
-        self._position = 0
-        self._tail = b""
-        self._lock = threading.Lock()  # deltalake's file claims to be closed while another thread reads.
-
-    def fetch_range(self, offset: int, byte_count: int) -> bytes:
-        """Read from the store. Thread-safe."""
-        byte_count = min(byte_count, self.size - offset)
-        with self._lock:
-            data = self._directory.send_request(lambda: self._file.read_at(byte_count, offset))
-        self._directory.context.record_bytes(len(data))
-        return data
-
-    def read_at(self, byte_count: int, offset: int) -> bytes:
-        tail_offset = max(self.size - _TAIL_BYTE_COUNT, 0)
-        if offset < tail_offset and (not self._tail or offset + byte_count <= tail_offset):
-            return self.fetch_range(offset, byte_count)
-        self._tail = self._tail or self.fetch_range(tail_offset, _TAIL_BYTE_COUNT)
-        head = self.fetch_range(offset, tail_offset - offset) if offset < tail_offset else b""
-        return head + self._tail[max(offset - tail_offset, 0) : offset + byte_count - tail_offset]
-
-    def readable(self) -> bool:
-        return True
-
-    def read(self, byte_count: int = -1) -> bytes:
-        data = self.read_at(self.size if byte_count < 0 else byte_count, self._position)
-        self._position += len(data)
-        return data
-
-    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
-        self._position = offset + (0, self._position, self.size)[whence]
-        return self._position

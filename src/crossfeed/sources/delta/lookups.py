@@ -18,9 +18,9 @@ from crossfeed.model.schema import TableSchema
 from crossfeed.sources.delta.backfill import group_ranges
 from crossfeed.sources.delta.consolidation import read_net_changes
 from crossfeed.sources.delta.data_files import DataFileReader
-from crossfeed.sources.delta.pruning import build_conditions
 from crossfeed.sources.delta.snapshot import Snapshot
 from crossfeed.sources.delta.table_log import TableLog
+from crossfeed.sources.lake.pruning import build_conditions
 from crossfeed.sources.reads import Page
 from crossfeed.sources.warehouse import normalize_floats
 

@@ -6,8 +6,8 @@ import duckdb
 
 from crossfeed.model.schema import TableProfile, TableSchema
 from crossfeed.sources.delta.data_files import open_parquet_file
-from crossfeed.sources.delta.pruning import build_conditions
 from crossfeed.sources.delta.snapshot import Snapshot
+from crossfeed.sources.lake.pruning import build_conditions
 from crossfeed.sources.warehouse import open_cursor
 
 _DEFAULT_RETENTIONS = {

@@ -15,8 +15,9 @@ from crossfeed.model.concurrency import map_in_threads
 from crossfeed.sources.delta.actions import Action, Commit, DataFile, decode_actions
 from crossfeed.sources.delta.commit_files import CommitFiles
 from crossfeed.sources.delta.data_files import open_parquet_file
-from crossfeed.sources.delta.directory import READ_THREAD_COUNT, TableDirectory
+from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.snapshot import Snapshot
+from crossfeed.sources.lake.parquet import READ_THREAD_COUNT
 
 _COMMIT_PATTERN = re.compile(r"\d{20}\.json")
 _CHECKPOINT_PATTERN = re.compile(

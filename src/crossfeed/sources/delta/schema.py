@@ -3,12 +3,11 @@
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import cache
 from typing import Any
 
 import pyarrow as pa
 
-from crossfeed.sources.warehouse import open_cursor
+from crossfeed.sources.warehouse import get_sql_type
 
 _PRIMITIVE_TYPES = {
     "boolean": pa.bool_(),
@@ -60,7 +59,7 @@ class DeltaColumn:
 
     @property
     def sql_type(self) -> str:
-        return _get_sql_type(self.logical_type)
+        return get_sql_type(self.logical_type)
 
     @property
     def identity(self) -> str:
@@ -117,9 +116,3 @@ def _build_arrow_type(delta_type: Any, mapping_mode: str) -> pa.DataType:
                 for field in fields
             )
     raise UnsupportedColumnError(f"the Delta type {delta_type} is not supported")
-
-
-@cache
-def _get_sql_type(arrow_type: pa.DataType) -> str:
-    with open_cursor() as connection:
-        return str(connection.from_arrow(pa.schema([("value", arrow_type)]).empty_table()).types[0])

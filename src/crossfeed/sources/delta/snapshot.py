@@ -13,12 +13,12 @@ from crossfeed.model.schema import TableSchema
 from crossfeed.sources.delta.actions import Commit, DataFile, FileStatistics, Metadata, Protocol
 from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.partition_times import resolve_partition_text
-from crossfeed.sources.delta.pruning import ColumnStatistics, Conditions, find_possible_matches
 from crossfeed.sources.delta.schema import (
     DeltaColumn,
     UnsupportedColumnError,
     parse_column,
 )
+from crossfeed.sources.lake.pruning import ColumnStatistics, Conditions, find_possible_matches
 from crossfeed.sources.warehouse import check_column_types
 
 _MAX_READER_VERSION = 3

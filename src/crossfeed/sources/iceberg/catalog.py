@@ -1,0 +1,240 @@
+"""Read-only access to a catalog, and to the files of its tables, within the query budget."""
+
+import functools
+import io
+import re
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import pyarrow as pa
+import requests
+import sqlalchemy
+from pyiceberg import exceptions
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.io import FileIO, InputFile, InputStream
+from pyiceberg.io.pyarrow import PyArrowFileIO
+from pyiceberg.serializers import FromInputFile
+from pyiceberg.table.metadata import TableMetadata
+
+from crossfeed.config.sources import IcebergConfig
+from crossfeed.model.errors import ConfigError, DataError, LogGapError, TransientError
+from crossfeed.sources.context import ShardContext
+from crossfeed.sources.lake.stored_file import StoredFile
+from crossfeed.sources.rate_limit import ResultT, ThrottledError
+
+Context = ShardContext[IcebergConfig]
+
+_TIMEOUT_SECONDS = 10
+_DEFAULT_OPTIONS = {"snapshot-loading-mode": "refs", "s3.connect-timeout": "5", "s3.request-timeout": "10"}
+_URL_HINT = "Write a REST catalog's http(s):// URL, sqlite:////ABSOLUTE/PATH, or postgresql+psycopg://USER:PASSWORD@HOST/DATABASE."
+_LOCATION_QUERY = sqlalchemy.text(
+    "SELECT metadata_location FROM iceberg_tables "
+    "WHERE catalog_name = :catalog AND table_namespace = :namespace AND table_name = :name"
+)
+_ACCESS_DENIED_PATTERN = re.compile("ACCESS_DENIED|INVALID_ACCESS_KEY|SIGNATURE_DOES_NOT|Permission denied")
+_THROTTLING_PATTERN = re.compile("SLOW_DOWN|THROTTLING|RESTError 429")
+
+
+class MissingFileError(LogGapError):
+    """A file of a snapshot has been removed."""
+
+
+class _RestCatalog(RestCatalog):
+    """The library sets no timeout, and would import any class that a table's properties name."""
+
+    def _create_session(self) -> requests.Session:
+        session = super()._create_session()
+        session.request = functools.partial(session.request, timeout=_TIMEOUT_SECONDS)  # type: ignore[method-assign]
+        return session
+
+    def _load_file_io(self, properties: Any = None, location: str | None = None) -> FileIO:
+        return _create_file_io(self.properties | (properties or {}))
+
+
+@dataclass(frozen=True)
+class CatalogTable:
+    """One version of a table's metadata, and the access to its files."""
+
+    catalog: "Catalog"
+    name: str
+    metadata_location: str
+    metadata: TableMetadata
+    file_io: FileIO
+
+    @property
+    def label(self) -> str:
+        return f"{self.catalog.context.label}: table {self.name!r}"
+
+    def open_file(self, location: str) -> StoredFile:
+        if _is_local(location) and not _is_local(self.metadata_location):
+            raise DataError(f"{self.label} is in an object store, but refers to the local file {location}")
+        return self.catalog.open_file(self.file_io, location)
+
+    def fetch_file(self, location: str) -> InputFile:
+        return _FetchedFile(location, self.open_file(location))
+
+
+class _FetchedFile(InputFile):
+    """A whole file in memory, for the library's parsers."""
+
+    def __init__(self, location: str, file: StoredFile) -> None:
+        super().__init__(location)
+        self._content = file.fetch_range(0, file.size)
+
+    def __len__(self) -> int:
+        return len(self._content)
+
+    def exists(self) -> bool:
+        return True
+
+    def open(self, seekable: bool = True) -> InputStream:
+        return io.BytesIO(self._content)
+
+
+class Catalog:
+    """The configured namespace of the catalog at the shard's URL. Construction does no I/O."""
+
+    def __init__(self, context: Context) -> None:
+        self.context = context
+        self._options = _DEFAULT_OPTIONS | context.config.catalog_options
+        self._namespace = tuple(context.config.namespace.split("."))
+        self._tables: dict[str, CatalogTable] = {}
+
+    def list_table_names(self) -> list[str]:
+        with self.translate_errors():
+            return sorted(
+                item[-1] for item in self.send_request(lambda: self._client.list_tables(self._namespace))
+            )
+
+    def load_table(self, name: str) -> CatalogTable:
+        """Return the current version. It is the previous result if the table has not changed."""
+        with self.translate_errors():
+            client, previous = self._client, self._tables.get(name)
+            if isinstance(client, RestCatalog):  # Its reply can renew the credentials for the files.
+                loaded = self.send_request(lambda: client.load_table((*self._namespace, name)))
+                return CatalogTable(self, name, loaded.metadata_location, loaded.metadata, loaded.io)
+            location = self.send_request(lambda: self._fetch_location(client, name))
+            if not previous or previous.metadata_location != location:
+                metadata = FromInputFile.table_metadata(
+                    _FetchedFile(location, self.open_file(self._file_io, location))
+                )
+                self._tables[name] = CatalogTable(self, name, location, metadata, self._file_io)
+            return self._tables[name]
+
+    def open_file(self, file_io: FileIO, location: str) -> StoredFile:
+        file = self.send_request(lambda: file_io.new_input(location).open())
+        return StoredFile(file, self.context, self.send_request)
+
+    def send_request(self, request: Callable[[], ResultT]) -> ResultT:
+        def detect_throttling() -> ResultT:
+            try:
+                return request()
+            except (OSError, exceptions.RESTError) as error:
+                if _THROTTLING_PATTERN.search(text := self._format_error(error)):
+                    raise ThrottledError(f"{self.context.label} is throttling requests: {text}") from None
+                raise
+
+        return self.context.send_request(detect_throttling)
+
+    @contextmanager
+    def translate_errors(self) -> Iterator[None]:
+        """Replace the exceptions of the libraries by those of the connector interface."""
+        label = self.context.label
+        try:
+            yield
+        except FileNotFoundError as error:
+            raise MissingFileError(
+                f"{label} lacks a file that capture needs, as after the expiry of its snapshot: "
+                f"{self._format_error(error)}",
+                "Keep snapshots for longer than any outage.",
+            ) from None
+        except (exceptions.NoSuchTableError, exceptions.NoSuchNamespaceError) as error:
+            hint = "Check the source's catalog and namespace, and that the table exists."
+            raise ConfigError(f"{label}: {self._format_error(error)}", hint) from None
+        except (exceptions.ForbiddenError, exceptions.UnauthorizedError, exceptions.OAuthError) as error:
+            hint = "Set credential or token in catalog_options, and let that principal read the tables."
+            raise ConfigError(
+                f"{label}: the catalog denies access: {self._format_error(error)}", hint
+            ) from None
+        except (
+            OSError,
+            exceptions.RESTError,
+            sqlalchemy.exc.SQLAlchemyError,
+            duckdb.OperationalError,
+        ) as error:
+            text = self._format_error(error)
+            if isinstance(error, PermissionError) or _ACCESS_DENIED_PATTERN.search(text):
+                hint = "Grant permission to read the table's files, or correct catalog_options."
+                raise ConfigError(f"{label}: access is denied: {text}", hint) from None
+            raise TransientError(f"{label} cannot be read: {text}") from None
+        except (
+            pa.ArrowException,
+            duckdb.DataError,
+            exceptions.ValidationError,
+            exceptions.ResolveError,
+            ValueError,
+            EOFError,
+        ) as error:
+            raise DataError(
+                f"{label} has a file that cannot be decoded: {self._format_error(error)}"
+            ) from None
+
+    @functools.cached_property
+    def _file_io(self) -> FileIO:
+        return _create_file_io(self._options)
+
+    @functools.cached_property
+    def _client(self) -> RestCatalog | SqlCatalog:
+        url, name = self.context.url, self.context.config.catalog
+        if url.startswith(("http://", "https://")):
+            client = _RestCatalog(name, **self._options | {"uri": url})
+            client._session.hooks["response"].append(
+                lambda reply, **_: self.context.record_bytes(len(reply.content))
+            )
+            return client
+        if url.startswith("sqlite:////"):
+            if not Path(path := url.removeprefix("sqlite:///")).is_file():  # The driver would create it.
+                raise ConfigError(f"{self.context.label}: the catalog {path} does not exist", _URL_HINT)
+        elif not url.startswith("postgresql+psycopg://"):
+            raise ConfigError(f"{self.context.label}: the URL is not that of a supported catalog", _URL_HINT)
+        return SqlCatalog(name, **self._options | {"uri": url, "init_catalog_tables": "false"})
+
+    def _fetch_location(self, client: SqlCatalog, name: str) -> str:
+        """The library would also fetch and parse the metadata of a table that has not changed."""
+        namespace = self.context.config.namespace
+        with client.engine.connect() as connection:
+            location = connection.scalar(
+                _LOCATION_QUERY, {"catalog": client.name, "namespace": namespace, "name": name}
+            )
+        if not location:
+            raise exceptions.NoSuchTableError(f"table {namespace}.{name} does not exist")
+        return location
+
+    def _format_error(self, error: Exception) -> str:
+        text = " ".join(str(error).split())
+        secrets = [
+            value
+            for key, value in self._options.items()
+            if re.search("secret|token|credential|password", key)
+        ]
+        for secret in filter(None, secrets + re.findall(r"//[^:/]*:(.+)@", self.context.url)):
+            text = text.replace(secret, "***")
+        return text[:500]
+
+
+def _create_file_io(options: dict[str, str]) -> FileIO:
+    """Without a region, the library asks Amazon for it, even if there is another endpoint."""
+    has_other_endpoint = "s3.endpoint" in options and "client.region" not in options
+    defaults = {"s3.region": "us-east-1"} if has_other_endpoint else {}
+    return PyArrowFileIO(
+        defaults | {key: value for key, value in options.items() if not key.endswith("-impl")}
+    )
+
+
+def _is_local(location: str) -> bool:
+    return location.startswith("file:") or "://" not in location
