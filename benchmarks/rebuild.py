@@ -30,7 +30,7 @@ from crossfeed.testbed.runner.lag import collect_observations, find_seen_times, 
 from crossfeed.testbed.runner.recorder import HistoryRecorder
 from crossfeed.testbed.runner.scenario import Scenario
 from crossfeed.testbed.servers import MinioServer
-from crossfeed.testbed.stores import STORE_WRITERS
+from crossfeed.testbed.stores import create_writer
 from crossfeed.testbed.stores.base import Statement
 from tests.system.rebuild.support import ObservedPipeline, drop_slot
 from tests.waiting import wait_until
@@ -82,7 +82,7 @@ def change_random_rows(environment, table):
         Statement(rows.filter(is_deleted).to_pylist(), [], ()),
         Statement([], rows.filter(~is_deleted).to_pylist(), (column,)),
     ]
-    with closing(STORE_WRITERS[table.name](url)) as writer:
+    with closing(create_writer(table.name, url)) as writer:
         token = writer.commit_transaction(statements)
     environment.record.append_rows(table.name, annotate_rows(rows, 0, 1, is_deleted, token=token))
     if table is ORDERS:

@@ -8,6 +8,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A URL that was edited to another shard's restarted server doubled its rows](capture/edited-url-of-a-restarted-shard.md)
 - [ROW-29: the keys 0.0 and -0.0 were one row](capture/float-key-signed-zero.md)
 - [Leads in the connectors and the export that showed no bug](capture/leads-stores.md)
+- [Fixes that a managed service forbids, and checks that passed where capture could not run](capture/managed-services.md)
 - [A mistyped URL doubled a restarted shard](capture/mistyped-url-doubles-a-shard.md) *(superseded)*
 - [A mistyped URL dropped another shard's slot](capture/mistyped-url-drops-a-slot.md)
 - [A request that was only pending already renumbered the shards](capture/pending-shard-removal-renumbers-shards.md)

@@ -47,6 +47,10 @@ Each has the problem, the options, their figures and the choice.
 
 - [Publishing a view as a Delta Lake table](export/delta-export.md)
 
+## iceberg
+
+- [Iceberg: the difference of two snapshots, not a replay of those between](iceberg/snapshot-differences.md)
+
 ## mongodb
 
 - [MongoDB: draining a backlog faster than one cursor](mongodb/backlog.md)

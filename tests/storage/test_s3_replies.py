@@ -64,3 +64,19 @@ def test_denied_write_names_the_cause_and_is_not_repeated(server):
         S3ObjectStore("s3://bucket", OPTIONS | {"endpoint": server.endpoint}).put("a", b"1")
     assert "TOKEN" not in str(failure.value)
     assert len(server.requests) <= 2, "the second is a hedge"
+
+
+@pytest.mark.parametrize(
+    ("status", "code", "hint"), [(400, "ExpiredToken", "credentials"), (404, "NoSuchBucket", "")]
+)
+def test_expired_token_and_missing_bucket_are_no_missing_object(server, status, code, hint):
+    server.failures = itertools.repeat((status, code))
+    with pytest.raises(TransientError, match=f"(?s){code}.*{hint}"):
+        S3ObjectStore("s3://bucket", OPTIONS | {"endpoint": server.endpoint}).put("a", b"1")
+
+
+def test_barriers_can_be_turned_off(server):
+    S3ObjectStore("s3://bucket", OPTIONS | {"endpoint": server.endpoint, "write_barriers": False}).put(
+        "a", b"1"
+    )
+    assert {path for path, _ in server.requests} == {"/bucket/a"}

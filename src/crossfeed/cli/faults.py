@@ -6,7 +6,16 @@ from typing import Annotated
 
 import typer
 
-from crossfeed.cli.testbed import AnalystCount, Mix, OrderCount, OrderRate, ShipmentCount, ShipmentRate
+from crossfeed.cli.testbed import (
+    AnalystCount,
+    Mix,
+    OrderCount,
+    OrderRate,
+    OrderStoreOption,
+    RateStoreOption,
+    ShipmentCount,
+    ShipmentRate,
+)
 from crossfeed.model.addresses import parse_address
 from crossfeed.model.errors import ConfigError
 
@@ -61,6 +70,8 @@ def run_fault_test(
     ] = False,
     analysts: AnalystCount = 0,
     mix: Mix = "fair",
+    order_store: OrderStoreOption = "postgres",
+    rate_store: RateStoreOption = "delta",
     seed: Annotated[int, typer.Option(min=0, help="Seed of the data, the load and the faults.")] = 1,
     sample_interval: Annotated[
         float, typer.Option(min=1, help="Seconds between a gateway's samples for the oracle.")
@@ -95,6 +106,8 @@ def run_fault_test(
         for index, run_groups in enumerate([[group] for group in groups] if is_backfill else [groups]):
             scenario = local_cluster.FaultScenario(
                 faults=run_groups,
+                order_store=order_store,
+                rate_store=rate_store,
                 size=FreightSize(orders, shipments),
                 load=LoadRates(order_rate, shipment_rate, tiers=20, rates=0.5, fanout_interval_seconds=60),
                 extra_views=EXTRA_VIEWS if extra_views else {},

@@ -13,6 +13,8 @@ OrderCount = Annotated[int, typer.Option(min=1, help="Initial orders, in Postgre
 ShipmentCount = Annotated[int, typer.Option(min=1, help="Initial shipments, in MongoDB.")]
 OrderRate = Annotated[float, typer.Option(min=0, help="Changes per second to orders.")]
 ShipmentRate = Annotated[float, typer.Option(min=0, help="Changes per second to shipments.")]
+OrderStoreOption = Annotated[Literal["postgres", "mysql"], typer.Option(help="The store of the orders.")]
+RateStoreOption = Annotated[Literal["delta", "iceberg"], typer.Option(help="The store of the rates.")]
 ShardCount = Annotated[int, typer.Option(min=1, help="Number of shards.")]
 AnalystCount = Annotated[int, typer.Option(min=0, help="SQL clients, each with a query per 15 s on average.")]
 Mix = Annotated[
@@ -101,6 +103,8 @@ def run_benchmark(
         bool, typer.Option(help="Force a full resynchronization of Valkey halfway through the load.")
     ] = False,
     workers: Annotated[int, typer.Option(min=1, help="Worker processes.")] = 4,
+    order_store: OrderStoreOption = "postgres",
+    rate_store: RateStoreOption = "delta",
     postgres_shards: ShardCount = 1,
     mongodb_shards: ShardCount = 1,
     valkey_shards: ShardCount = 1,
@@ -152,6 +156,8 @@ def run_benchmark(
             "warehouse": delta_shards,
         },
         sample_count=samples,
+        order_store=order_store,
+        rate_store=rate_store,
         analyst_count=analysts,
         seed=seed,
         pipeline_cpus=None if pipeline_cpus is None else parse_cpu_list(pipeline_cpus),

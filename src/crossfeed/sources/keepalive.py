@@ -1,4 +1,4 @@
-"""TCP keepalives for connections to sources. Cloud NATs and load balancers drop idle ones within minutes."""
+"""TCP keepalives. Cloud NATs and load balancers drop a connection that is idle for some minutes."""
 
 import socket
 

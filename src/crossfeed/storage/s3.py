@@ -50,7 +50,7 @@ _PROBE_TIMEOUT = "1500ms"
 _STATUS_PATTERN = re.compile(r"status code: (\d{3})")
 _CAUSE_PATTERN = re.compile(r"<Code>(.*?)</Code>\s*(?:<Message>(.*?)</Message>)?", re.DOTALL)
 _DENIED_HINT = "Check the credentials, their permissions on the bucket, the region and this machine's clock."
-_Denial = PermissionDeniedError | UnauthenticatedError
+_DENIAL_PATTERN = re.compile("<Code>(ExpiredToken|InvalidToken|TokenRefreshRequired)<")
 
 
 class _HedgeBudget:
@@ -87,9 +87,9 @@ def _normalize_options(options: Mapping[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in options.items() if name not in aliases} | {"endpoint": endpoint}
 
 
-def _is_amazon_endpoint(endpoint: str | None) -> bool:
+def _has_durable_writes(endpoint: str | None) -> bool:
     return not endpoint or (urlsplit(endpoint).hostname or "").endswith(
-        (".amazonaws.com", ".amazonaws.com.cn")
+        (".amazonaws.com", ".amazonaws.com.cn", ".r2.cloudflarestorage.com", "storage.googleapis.com")
     )
 
 
@@ -125,13 +125,17 @@ class S3ObjectStore(ObjectStore):
 
     def __init__(self, url: str, options: Mapping[str, Any]) -> None:
         options = _normalize_options(options)
+        write_barriers = options.pop("write_barriers", None)
         configured = options["endpoint"]
         endpoints: list[Any] = configured if isinstance(configured, list) and configured else [configured]
         self._url, self._options, self._endpoints = url, options, endpoints
         self._clients = [_create_client(url, options, endpoint) for endpoint in endpoints]
         self._get_clients = functools.cache(self._create_clients)
         self._preferred_index = random.randrange(len(self._clients))
-        self._needs_barrier = not all(map(_is_amazon_endpoint, endpoints))
+        is_durable = all(map(_has_durable_writes, endpoints))
+        self._needs_barrier = (
+            not is_durable if write_barriers is None else str(write_barriers).lower() != "false"
+        )
         self._executor = ThreadPoolExecutor(256)
         self._hedge_budget = _HedgeBudget()
         self._last_success_at = 0.0
@@ -217,7 +221,7 @@ class S3ObjectStore(ObjectStore):
         is_small_write = action == "write" and size <= _SMALL_WRITE_SIZE
         clients = self._get_clients(_SMALL_WRITE_TIMEOUT) if is_small_write else self._clients
         started_at = next_attempt_at = time.monotonic()
-        while len(errors) < _ATTEMPT_COUNT and sum(isinstance(e, _Denial) for e in errors) < len(clients):
+        while len(errors) < _ATTEMPT_COUNT and sum(map(_is_denied, errors)) < len(clients):
             now = time.monotonic()
             # A write can be blocked by a lock on its name, so its caller should try another name soon.
             may_be_queued = action != "write" and not errors
@@ -278,7 +282,13 @@ def _unblock_endpoint(client: S3Store) -> None:
 
 def _is_missing(errors: Sequence[Exception]) -> bool:
     """Most attempts must agree: a MinIO node that has just rejoined denies that objects exist."""
-    return 2 * sum(isinstance(error, NotFoundError | FileNotFoundError) for error in errors) > _ATTEMPT_COUNT
+    missing = [error for error in errors if isinstance(error, NotFoundError | FileNotFoundError)]
+    return 2 * sum("<Code>NoSuchBucket<" not in str(error) for error in missing) > _ATTEMPT_COUNT
+
+
+def _is_denied(error: Exception) -> bool:
+    is_refusal = isinstance(error, PermissionDeniedError | UnauthenticatedError)
+    return is_refusal or bool(_DENIAL_PATTERN.search(str(error)))
 
 
 def _is_throttled(error: Exception) -> bool:
@@ -300,5 +310,5 @@ def _build_error(action: str, name: str, errors: Sequence[Exception]) -> Transie
         return ObjectNotFoundError(f"{prefix}: it does not exist", name)
     if not errors:
         return ObjectStoreError(f"{prefix}: the store does not answer")
-    hint = _DENIED_HINT if isinstance(errors[-1], _Denial) else None
+    hint = _DENIED_HINT if _is_denied(errors[-1]) else None
     return ObjectStoreError(f"{prefix}: {_describe_failure(errors[-1])}", hint)

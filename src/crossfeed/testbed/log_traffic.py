@@ -6,10 +6,11 @@ from typing import Any
 
 from crossfeed.testbed.mongo_wire import decode_body, is_handshake, pop_message
 
-# PostgreSQL's START_REPLICATION query or a poll of a slot, or Valkey's PSYNC command with a numeric offset
-# (any other offset only checks permissions). The connection then carries the log until it closes.
+# PostgreSQL's START_REPLICATION query or a poll of a slot, MySQL's COM_BINLOG_DUMP, or Valkey's PSYNC command
+# with a numeric offset (any other offset only checks permissions). The connection then carries the log until
+# it closes.
 _STREAM_COMMAND = re.compile(
-    rb"Q\0\0..START_REPLICATION |FROM pg_logical_slot_get_binary_changes\("
+    rb"Q\0\0..START_REPLICATION |FROM pg_logical_slot_get_binary_changes\(|\0\x12.{4}\0\0.{4}binlog\.\d"
     rb"|\*3\r\n\$5\r\nPSYNC\r\n\$\d+\r\n\S+\r\n\$\d+\r\n-?\d",
     re.I | re.DOTALL,
 )

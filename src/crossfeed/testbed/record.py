@@ -29,6 +29,9 @@ METADATA_COLUMNS = ("_shard", "_sequence", "_is_deleted", "_is_fanout", "_commit
 def parse_position(source: str, position_text: str) -> int:
     """Convert a `position` of `crossfeed.positions` to the integer form in which the record holds it."""
     match source:
+        case "erp" if ":" in position_text:
+            file_number, offset = position_text.rpartition(".")[2].split(":")
+            return int(file_number) << 32 | int(offset)
         case "erp":
             high, low = position_text.split("/")
             return int(high, 16) << 32 | int(low, 16)
@@ -38,7 +41,7 @@ def parse_position(source: str, position_text: str) -> int:
         case "crm":
             return int(position_text.split(":")[1])
         case _:
-            return int(position_text)
+            return int(position_text.removeprefix("rates="))
 
 
 def annotate_rows(

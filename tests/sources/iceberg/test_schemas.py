@@ -87,7 +87,9 @@ def test_evolution_of_other_columns_needs_no_repair(warehouse):
         replica.backfill()
         table.update_schema().rename_column("note", "remark").commit()
         table.update_schema().add_column("note", types.IntegerType()).commit()
-        table.overwrite(pa.table({"id": [1], "amount": [6], "remark": ["b"], "note": pa.array([1], pa.int32())}))
+        table.overwrite(
+            pa.table({"id": [1], "amount": [6], "remark": ["b"], "note": pa.array([1], pa.int32())})
+        )
         replica.catch_up()
         assert replica.rows["items"] == {(1,): {"id": 1, "amount": 6}}
         table.update_schema().delete_column("amount").commit()

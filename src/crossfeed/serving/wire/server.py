@@ -22,6 +22,7 @@ from crossfeed.serving.watchdog import watch_queries
 from crossfeed.serving.wire.protocol import ClientSocket
 from crossfeed.serving.wire.session import Session
 from crossfeed.serving.wire.startup import STARTUP_TIMEOUT_SECONDS, Authenticator, CancelRequest, Login
+from crossfeed.sources.keepalive import enable_keepalive
 
 _DISCONNECTION_POLL_INTERVAL = 0.5
 
@@ -141,7 +142,7 @@ class SessionServer:
         connection = self._connections[key]
         client = connection.client
         client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
-        client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+        enable_keepalive(client.socket)
         client.deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
         request = self._authenticator.accept_client(client)
         if isinstance(request, CancelRequest):

@@ -64,11 +64,16 @@ _URL_PARAMETERS = (
     "client_cert_key",
     "connect_timeout",
     "send_receive_timeout",
+    "replica_tag",
 )
 _NATIVE_PROTOCOL_PORTS = (9000, 9440)
 _URL_HINT = (
     "Use the HTTP interface: http://USER:PASSWORD@HOST:8123/DATABASE, or https:// with port 8443. "
     "Percent-encode special characters in the password."
+)
+ONE_REPLICA_HINT = (
+    "Point it at one replica. On ClickHouse Cloud, use a service with one replica, or turn on replica-aware "
+    "routing and add replica_tag=crossfeed to the URL"
 )
 _CREDENTIALS_HINT = "Correct the user name and password in urls."
 _SETTINGS_HINT = "Use a recent ClickHouse release, and a user whose readonly setting is 0 or 2."
@@ -96,7 +101,7 @@ class Client:
 
     def __init__(self, context: ShardContext[ClickHouseConfig], server_id: str = "") -> None:
         self.label = context.label
-        message = format_str(f"the URL has led to another replica than {server_id}. Point it at one replica")
+        message = format_str(f"the URL has led to another replica than {server_id}. {ONE_REPLICA_HINT}")
         guard = f"(SELECT throwIf({SERVER_ID} != {format_str(server_id)}, {message})) = 0"
         self.server_condition = guard if server_id else "true"
         self._context = context
@@ -187,7 +192,9 @@ def _parse_url(url: str, label: str) -> dict[str, Any]:
         raise ConfigError(
             f"{label}: the URL has an unknown parameter", f"The parameters are: {', '.join(_URL_PARAMETERS)}."
         )
+    tag = parameters.pop("replica_tag", "")
     return {
+        "headers": {"X-ClickHouse-Replica-Tag": tag} if tag else None,
         "host": parts.hostname,
         "port": port,
         "secure": parts.scheme == "https",

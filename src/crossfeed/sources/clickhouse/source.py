@@ -21,7 +21,7 @@ from crossfeed.sources.clickhouse.catalog import (
     resolve_table,
 )
 from crossfeed.sources.clickhouse.checksums import LiveChecksums
-from crossfeed.sources.clickhouse.client import Client
+from crossfeed.sources.clickhouse.client import ONE_REPLICA_HINT, Client
 from crossfeed.sources.clickhouse.discovery import discover_tables
 from crossfeed.sources.clickhouse.queries import TableQueries
 from crossfeed.sources.clickhouse.session import ClickHouseSession
@@ -29,6 +29,8 @@ from crossfeed.sources.discovery import DiscoveredTable
 from crossfeed.sources.identity import SourceIdentity
 from crossfeed.sources.session import SessionRequest, SourceSession
 from crossfeed.sources.warehouse import resolve_primary_key
+
+_ROUTING_CONNECTION_COUNT = 8
 
 
 class ClickHouseSource(Source[ClickHouseConfig]):
@@ -81,6 +83,16 @@ class ClickHouseSource(Source[ClickHouseConfig]):
                     # Reads no rows, but fails without the SELECT grant.
                     client.fetch_table(TableQueries(catalog_table, table).build_chunk_query([0]) + " LIMIT 0")
         problems.raise_errors()
+
+    def check_log_access(self) -> None:
+        """A load balancer may choose a server for each request, or for each connection."""
+        server_ids = set()
+        for _ in range(_ROUTING_CONNECTION_COUNT):
+            with closing(Client(self.context)) as client:
+                server_ids |= {fetch_server_identity(client), fetch_server_identity(client)}
+        if len(server_ids) > 1:
+            message = f"{self.context.label}: the URL leads to {len(server_ids)} servers in turn"
+            raise ConfigError(message, f"{ONE_REPLICA_HINT}.")
 
     def list_warnings(self) -> list[str]:
         """Return what would hold a view that reads several of the declared tables."""

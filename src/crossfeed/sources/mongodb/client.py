@@ -339,18 +339,21 @@ class Client:
                 '{cluster: true}, actions: ["appendOplogNote", "inprog"]}, {resource: {db: "config", '
                 'collection: "collections"}, actions: ["find"]}, {resource: {db: "config", collection: '
                 '"chunks"}, actions: ["find"]}, {resource: {db: "config", collection: "version"}, actions: '
-                '["find"]}], roles: []}), and grant that role to the URL\'s user.',
+                '["find"]}], roles: []}), and grant that role to the URL\'s user. On Atlas, '
+                "give the user the built-in roles readAnyDatabase, clusterMonitor and backup.",
             )
         if error.code == _UNAUTHORIZED:
             return ConfigError(
                 f"{self.label}: not authorized to read and watch database {self.database_name!r}",
                 "Put a user and password in the URL, and in that user's database run: "
-                f'db.grantRolesToUser("USER", [{{role: "read", db: "{self.database_name}"}}])',
+                f'db.grantRolesToUser("USER", [{{role: "read", db: "{self.database_name}"}}]). '
+                "On Atlas, add that role under Database Access.",
             )
         if error.code in (_CHANGE_STREAM_HISTORY_LOST, _CHANGE_STREAM_FATAL_ERROR):
             return LogGapError(
                 f"{self.label}: the oplog no longer continues from the stored position: {reason}",
-                "To survive longer outages, raise minRetentionHours with replSetResizeOplog.",
+                "To survive longer outages, raise minRetentionHours with replSetResizeOplog, or on Atlas the "
+                "cluster's minimum oplog window.",
             )
         if error.code == _CHANGE_STREAM_INVALIDATED:  # From `explain`. A cursor returns an event instead.
             return LogGapError(

@@ -4,7 +4,7 @@ import socket
 import ssl
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from typing import Any, NamedTuple
 from urllib.parse import parse_qsl, unquote, unquote_to_bytes, urlsplit
 
@@ -104,6 +104,13 @@ class Connection:
         self.context.charge_request()
         with self.translate_errors():
             self._driver._execute_command(command, arguments)
+
+    def has_server_thread(self) -> bool:
+        """Ask on another connection whether the server still runs a command of this one."""
+        with closing(Connection(self.context)) as other:
+            condition = f"id = {self._driver.thread_id()} AND command <> 'Sleep'"
+            rows = other.query(f"SELECT 1 FROM information_schema.processlist WHERE {condition}")
+            return bool(rows) and other.server == self.server
 
     def close(self) -> None:
         with suppress(OSError):

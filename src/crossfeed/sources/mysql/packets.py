@@ -7,7 +7,7 @@ import time
 import numpy as np
 
 from crossfeed.model.errors import TransientError
-from crossfeed.sources.mysql.connection import Connection
+from crossfeed.sources.mysql.connection import TIMEOUT_SECONDS, Connection
 
 HEADER_SIZE = 4
 MAX_PAYLOAD_SIZE = 0xFFFFFF
@@ -26,7 +26,7 @@ class PacketBuffer:
         self.start = self.end = 0
         self._connection = connection
         self._timeout = timeout
-        self._silent_seconds = 0.0
+        self._silent_seconds = self._checked_seconds = 0.0
         self._poller = select.poll()
         with connection.translate_errors():
             self._poller.register(connection.socket, select.POLLIN)
@@ -48,10 +48,14 @@ class PacketBuffer:
             self._silent_seconds += time.monotonic() - started_at
             byte_count = self._drain_socket()
         if byte_count:
-            self._silent_seconds = 0.0
+            self._silent_seconds = self._checked_seconds = 0.0
             self._connection.context.record_bytes(byte_count)
-        elif self._silent_seconds > self._timeout:
-            raise TransientError(f"{self._connection.context.label} has been silent for {self._timeout} s")
+        elif self._silent_seconds > self._checked_seconds + TIMEOUT_SECONDS:
+            # A slow query or a late stream goes on while the server has its thread.
+            if self._silent_seconds > self._timeout or not self._connection.has_server_thread():
+                label = self._connection.context.label
+                raise TransientError(f"{label} has been silent for {self._silent_seconds:.0f} s")
+            self._checked_seconds = self._silent_seconds
         return byte_count
 
     def read_payload(self) -> bytes:

@@ -10,6 +10,7 @@ from crossfeed.model.types import quote_identifier
 from crossfeed.sources.postgres.client.connection import Connection
 from crossfeed.sources.postgres.client.names import get_object_name, parse_table_name, quote_table_name
 from crossfeed.sources.postgres.failover.synchronous_standby import check_standby_names
+from crossfeed.sources.postgres.providers import format_replication_grant, format_setting_fix
 from crossfeed.sources.postgres.schema.catalog import Catalog
 from crossfeed.sources.postgres.schema.publication import build_publication_statement
 from crossfeed.sources.postgres.schema.publication_filters import FILTERS_VERSION
@@ -116,20 +117,22 @@ def _find_server_problems(connection: Connection) -> Iterator[ConfigError]:
     if wal_level != "logical":
         yield ConfigError(
             f"{label}: wal_level is {wal_level!r}, and capture needs 'logical'",
-            "Run: ALTER SYSTEM SET wal_level = logical; and restart PostgreSQL.",
+            format_setting_fix(connection, "wal_level", "logical"),
         )
     if sender_limit == 0:
         yield ConfigError(
             f"{label}: max_wal_senders is 0",
-            "Run: ALTER SYSTEM SET max_wal_senders = 10; and restart PostgreSQL.",
+            format_setting_fix(connection, "max_wal_senders", "10"),
         )
     if not can_replicate:
-        yield ConfigError(f"{label}: role {role} may not replicate", f"Run: ALTER ROLE {role} REPLICATION;")
+        yield ConfigError(
+            f"{label}: role {role} may not replicate", format_replication_grant(connection, role)
+        )
     if other_slot_count >= slot_limit:
         yield ConfigError(
             f"{label}: no replication slot is free (max_replication_slots is {slot_limit})",
-            "Drop an unused slot with pg_drop_replication_slot, or run: ALTER SYSTEM SET "
-            f"max_replication_slots = {slot_limit + 4}; and restart PostgreSQL.",
+            "Drop an unused slot with pg_drop_replication_slot, or raise the limit. "
+            + format_setting_fix(connection, "max_replication_slots", str(slot_limit + 4)),
         )
 
 

@@ -14,6 +14,7 @@ import hiredis
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.sources.context import ShardContext
+from crossfeed.sources.keepalive import enable_keepalive
 from crossfeed.sources.valkey.urls import URL_HINT, Login
 
 TIMEOUT_SECONDS = 10.0
@@ -50,6 +51,7 @@ class Connection:
         with self._translate_errors():
             self._socket = socket.create_connection(address, self._timeout)
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            enable_keepalive(self._socket)
             if login.tls_context:
                 self._socket = login.tls_context.wrap_socket(self._socket, server_hostname=address.host)
         try:
@@ -145,7 +147,9 @@ class Connection:
             return ConfigError(
                 message,
                 f"Enable {command_name}: remove its rename-command line from the server's configuration, or "
-                "ask the provider of a managed service. Otherwise use a self-hosted server.",
+                "ask the provider of a managed service. Otherwise use a self-hosted server."
+                + " If the provider gives it another name, add psync_command=NAME to the URL."
+                * (command_name == "PSYNC"),
             )
         if code == "DENIED":
             return ConfigError(message, "Set a password on the server, and add it to the URL.")

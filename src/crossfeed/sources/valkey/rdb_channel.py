@@ -59,7 +59,7 @@ class RdbChannel:
                 origin = self._client.connection
                 self._connection = Connection(self._client.context, origin.address, origin.login)
                 self._connection.execute(*_HANDSHAKE_REQUEST)
-                self._connection.send([("PSYNC", "?", -1)])
+                self._connection.send([(self._connection.login.psync_command, "?", -1)])
             if self._connection and not _REPLY_PATTERN.search(self._data):
                 self._data += self._connection.poll(_POLL_SECONDS)
         except CrossfeedError:

@@ -182,7 +182,7 @@ def _check_replication(client: Client) -> None:
     WriteQuorum(client).check_replicas(client.fetch_info("replication"))
     client.execute(*HANDSHAKE_REQUEST)
     # The server checks that PSYNC exists and is permitted, then rejects the offset and starts nothing.
-    (reply,) = client.connection.execute_pipeline([("PSYNC", "?", "invalid")])
+    (reply,) = client.connection.execute_pipeline([(client.connection.login.psync_command, "?", "invalid")])
     if isinstance(reply, hiredis.ReplyError) and "not an integer" not in str(reply):
         raise client.connection.translate_error_reply("PSYNC", str(reply))
 

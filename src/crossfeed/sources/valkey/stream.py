@@ -256,4 +256,4 @@ def _start_probe(connection: Connection) -> DatabaseProbe:
 
 def _send_psync(connection: Connection, replication_id: str, first_offset: int) -> None:
     connection.execute(*HANDSHAKE_REQUEST)
-    connection.send([("PSYNC", replication_id, first_offset)])
+    connection.send([(connection.login.psync_command, replication_id, first_offset)])

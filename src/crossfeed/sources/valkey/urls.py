@@ -23,6 +23,7 @@ class Login:
     username: str
     password: str = field(repr=False)
     tls_context: ssl.SSLContext | None
+    psync_command: str = field(default="PSYNC", repr=False)
 
 
 @dataclass(frozen=True)
@@ -42,6 +43,7 @@ def parse_url(url: str, label: str) -> SourceUrl:
         parameters = dict(parse_qsl(parts.query))
         database = int(parameters.pop("db", None) or parts.path.strip("/") or 0)
         service, sentinel_username, sentinel_password = (parameters.pop(n, "") for n in _SENTINEL_PARAMETERS)
+        psync_command = parameters.pop("psync_command", "PSYNC")
         hosts = [urlsplit(f"//{text.strip()}") for text in parts.netloc.rpartition("@")[2].split(",")]
         addresses = [
             Address(host.hostname or "", host.port or (26379 if service else 6379)) for host in hosts
@@ -55,8 +57,8 @@ def parse_url(url: str, label: str) -> SourceUrl:
     if not set(parameters) <= set(_TLS_PARAMETERS if uses_tls else ()):
         raise ConfigError(
             f"{label}: the URL has an unsupported query parameter.",
-            f"Supported are db, {', '.join(_SENTINEL_PARAMETERS)} and, with valkeys:// or rediss://, "
-            f"{', '.join(_TLS_PARAMETERS)}.",
+            f"Supported are db, psync_command, {', '.join(_SENTINEL_PARAMETERS)} and, with valkeys:// or "
+            f"rediss://, {', '.join(_TLS_PARAMETERS)}.",
         )
     tls_context = _create_tls_context(parameters, label) if uses_tls else None
     username, password = unquote(parts.username or ""), unquote(parts.password or "")
@@ -64,7 +66,7 @@ def parse_url(url: str, label: str) -> SourceUrl:
         username, password = "", username
     return SourceUrl(
         addresses,
-        Login(database, username, password, tls_context),
+        Login(database, username, password, tls_context, psync_command),
         service or None,
         Login(0, sentinel_username, sentinel_password, tls_context),
     )

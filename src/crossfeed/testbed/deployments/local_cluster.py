@@ -93,6 +93,8 @@ def run_fault_test(
     with contextlib.ExitStack() as resources:
         create_environment: Callable[..., FreightEnvironment] = FreightEnvironment
         if scenario.source_host:
+            if (scenario.order_store, scenario.rate_store) != ("postgres", "delta"):
+                raise ConfigError("--sources serves only PostgreSQL and Delta Lake.")
             launcher = resources.enter_context(ThreadPoolExecutor(1))
             launcher.submit(int).result()  # Starts its thread outside the private network.
             create_environment = functools.partial(RemoteEnvironment, scenario.source_host, launcher)
@@ -101,7 +103,14 @@ def run_fault_test(
             if any(spec.kind == "full-disk" for spec in scenario.fault_specs):
                 # In a private network each host has its own group, whose limits this process may not set.
                 raise ConfigError("full-disk cannot share a run with partitions or faults of one MinIO node.")
-            for name in ("postgres", "mongod", "valkey-server", "etcd", "minio"):
+            for name in (
+                "postgres",
+                "mongod",
+                "valkey-server",
+                "etcd",
+                "minio",
+                *["mysqld"] * (scenario.order_store == "mysql"),
+            ):
                 get_executable(name)  # Installs it while the package registry is reachable.
             packet_filter = resources.enter_context(enter_private_network())
         needs_second_view = any(
@@ -120,6 +129,8 @@ def run_fault_test(
             mongo_history_seconds=_MONGO_HISTORY_SECONDS if has_lookups else None,
             has_order_id_index=has_lookups,
             seed=scenario.seed,
+            order_store=scenario.order_store,
+            rate_store=scenario.rate_store,
             parent_directory=directory,
             report_progress=report_progress,
         )

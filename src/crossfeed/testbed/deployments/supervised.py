@@ -98,6 +98,8 @@ def run_benchmark(
         scenario.size,
         shard_counts=scenario.shard_counts,
         seed=scenario.seed,
+        order_store=scenario.order_store,
+        rate_store=scenario.rate_store,
         parent_directory=directory,
         report_progress=report_progress,
         extra_views=scenario.views | dict.fromkeys(copy_names, scenario.views[FREIGHT_VIEW_NAME]),

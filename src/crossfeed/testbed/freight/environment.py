@@ -6,7 +6,7 @@ import tempfile
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Literal, Self
 from urllib.parse import urlencode
 
 import psycopg
@@ -21,7 +21,17 @@ from crossfeed.testbed.load.generator import LoadGenerator, LoadRates
 from crossfeed.testbed.oracle import Oracle
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.record import CommitRecord
-from crossfeed.testbed.servers import MinioServer, MongoServer, PostgresServer, Server, ValkeyServer
+from crossfeed.testbed.servers import (
+    MinioServer,
+    MongoServer,
+    MySqlServer,
+    PostgresServer,
+    Server,
+    ValkeyServer,
+)
+
+OrderStore = Literal["postgres", "mysql"]
+RateStore = Literal["delta", "iceberg"]
 
 FREIGHT_VIEW_NAME = "freight"
 FREIGHT_VIEW_SQL = """
@@ -38,7 +48,11 @@ DEFAULT_LIMITS = {
     "crm": QueryLimits(max_connections=100),
 }
 PROXY_PROTOCOLS: dict[str, Protocol] = {"tms": "mongodb", "warehouse": "s3"}
-_DEFAULT_SOURCE_SETTINGS = {"tms": {"max_queries_per_second": DOCUMENT_STORE_LIMITS.queries_per_second}}
+_DEFAULT_SOURCE_SETTINGS: dict[str, dict[str, Any]] = {
+    "erp": {"type": "postgres"},
+    "tms": {"max_queries_per_second": DOCUMENT_STORE_LIMITS.queries_per_second},
+    "warehouse": {"type": "delta"},
+}
 LOOKUP_VIEWS = {
     # Orders enter and leave by their status, and shipments are looked up in MongoDB.
     "freight": f"{FREIGHT_VIEW_SQL} WHERE o.status = 'new'",
@@ -49,7 +63,6 @@ LOOKUP_VIEWS = {
 
 _CONFIG_TEMPLATE = """\
 [sources.erp]
-type = "postgres"
 {erp}
 
 [sources.tms]
@@ -72,7 +85,6 @@ key_pattern = "tier:{{customer_id}}"
 columns = {{ customer_id = "BIGINT", tier = "VARCHAR", credit_limit = "BIGINT" }}
 
 [sources.warehouse]
-type = "delta"
 {warehouse}
 
 [sources.warehouse.tables.rates]
@@ -117,6 +129,8 @@ class FreightEnvironment:
         has_order_id_index: bool = False,
         mongo_directory: Path | None = None,
         order_partition_bounds: tuple[int, ...] = (),
+        order_store: OrderStore = "postgres",
+        rate_store: RateStore = "delta",
     ) -> None:
         self.size = size or FreightSize()
         self.shard_counts = {table.source: 1 for table in TABLES.values()} | dict(shard_counts or {})
@@ -137,6 +151,7 @@ class FreightEnvironment:
         self._has_order_id_index = has_order_id_index
         self._mongo_directory = mongo_directory
         self._order_partition_bounds = order_partition_bounds
+        self._store_types = {"erp": order_store, "warehouse": rate_store}
         self._seed = seed
         self._parent_directory = parent_directory
         self._report_progress = report_progress
@@ -166,6 +181,7 @@ class FreightEnvironment:
         """Write `config_path`, with `extra_toml` at its end."""
         urls = dict(self.dataset.urls)
         settings = dict(self.source_settings)
+        settings |= {name: {"type": item} | settings[name] for name, item in self._store_types.items()}
         for source, proxies in self.proxies.items():
             if source == "warehouse":
                 urls[source] = [url.partition("?")[0] for url in urls[source]]
@@ -231,6 +247,13 @@ class FreightEnvironment:
                 server.wait_until_ready()
 
     def _build_server(self, source: str, shard: int) -> Server:
+        if self._store_types.get(source) == "mysql":
+            cache_megabytes = min(4096, max(128, self.size.orders // 2_500 // self.shard_counts[source]))
+            sizes = dict.fromkeys(
+                ("innodb_buffer_pool_size", "innodb_redo_log_capacity"), f"{cache_megabytes}M"
+            )
+            settings = sizes | {"gtid_mode": "ON", "enforce_gtid_consistency": "ON"}
+            return MySqlServer(self.directory / f"{source}-{shard}", settings)
         return build_server(
             source, self.directory / f"{source}-{shard}", self.size, self.shard_counts[source]
         )
@@ -241,7 +264,9 @@ class FreightEnvironment:
         urls["erp"] = list(map(create_erp_database, self.servers["erp"]))
         shards = range(self.shard_counts["warehouse"])
         urls["warehouse"] = [str(self.directory / f"warehouse-{shard}") for shard in shards]
-        if "warehouse" in self.servers:
+        if self._store_types["warehouse"] == "iceberg":
+            urls["warehouse"] = [f"sqlite:///{path}/catalog.db" for path in urls["warehouse"]]
+        elif "warehouse" in self.servers:
             bucket_url, query = self.servers["warehouse"][0].url, urlencode(self._build_storage_options())
             urls["warehouse"] = [f"{bucket_url}/warehouse-{shard}?{query}" for shard in shards]
         return urls
@@ -304,6 +329,8 @@ def build_server(source: str, directory: Path, size: FreightSize, shard_count: i
 
 def create_erp_database(server: Server) -> str:
     """Create the database of the orders, and return its URL."""
+    if isinstance(server, MySqlServer):
+        return f"{server.url}?ssl_mode=disabled"  # The proxy tells the log from queries by their bytes.
     with psycopg.connect(server.url, autocommit=True) as connection:
         connection.execute("CREATE DATABASE erp")
     return f"{server.url.rpartition('/')[0]}/erp"

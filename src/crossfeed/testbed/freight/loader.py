@@ -15,7 +15,7 @@ from crossfeed.model.concurrency import count_cores
 from crossfeed.testbed.freight.dataset import Dataset, TableState
 from crossfeed.testbed.freight.tables import ORDERS, TABLES, FreightTable
 from crossfeed.testbed.record import CommitRecord, annotate_rows
-from crossfeed.testbed.stores import STORE_WRITERS
+from crossfeed.testbed.stores import create_writer
 from crossfeed.testbed.stores.postgres import OrdersWriter
 
 _CHUNK_ROW_COUNT = 50_000
@@ -27,7 +27,7 @@ _SHIPMENT_DELAY_ORDERS = 1_000
 def load_dataset(dataset: Dataset, report_progress: Callable[[str], None]) -> None:
     """Create the tables and load them. The rows depend only on the data set's seed and size."""
     writers = {
-        name: list(map(STORE_WRITERS[name], dataset.urls[table.source]))
+        name: [create_writer(name, url) for url in dataset.urls[table.source]]
         for name, table in dataset.tables.items()
     }
     executor = _create_executor(dataset)
@@ -98,7 +98,7 @@ def _load_chunk(dataset: Dataset, table: FreightTable, first_key: int) -> int:
     rows = dataset.render_rows(table, keys, codes)
     for shard, url in enumerate(urls):
         if shard in shards:
-            with closing(STORE_WRITERS[table.name](url)) as writer:
+            with closing(create_writer(table.name, url)) as writer:
                 writer.load_rows(rows.filter(shards == shard))
     TableState(dataset, table).set_rows(keys, shards, codes)
     CommitRecord(dataset.record_directory).append_rows(table.name, annotate_rows(rows, shards))

@@ -21,7 +21,8 @@ from crossfeed.testbed.load.schedule import WriterSpec
 from crossfeed.testbed.load.writer import WriterReport
 from crossfeed.testbed.record import CommitRecord
 from crossfeed.testbed.servers.process import GuardedProcess
-from crossfeed.testbed.stores.postgres import WalCommitReader
+from crossfeed.testbed.stores import create_commit_reader
+from crossfeed.testbed.stores.base import CommitReader
 
 _CHANGES_PER_WRITER_SECOND = {"orders": 2_500, "shipments": 1_000}
 _PLANNING_INTERVAL_SECONDS = 0.1
@@ -108,7 +109,7 @@ class LoadGenerator:
             self._progress = msgspec.json.decode(self._progress_path.read_bytes(), type=_Progress)
         with ExitStack() as resources:
             urls = self._dataset.urls.get(ORDERS.source, [])
-            readers = [resources.enter_context(closing(WalCommitReader(url))) for url in urls]
+            readers = [resources.enter_context(closing(create_commit_reader(url))) for url in urls]
             executor = resources.enter_context(ThreadPoolExecutor(len(readers) or 1))
             resources.callback(self._writers_stopped.set)
             self._wal_futures = [
@@ -204,7 +205,7 @@ class LoadGenerator:
             ]
         return specs
 
-    def _record_commit_lsns(self, shard: int, reader: WalCommitReader) -> None:
+    def _record_commit_lsns(self, shard: int, reader: CommitReader) -> None:
         record = CommitRecord(self._dataset.record_directory)
         is_last_read = False
         while not is_last_read:

@@ -16,7 +16,7 @@ import pyarrow as pa
 from crossfeed.testbed.freight.tables import TABLES
 from crossfeed.testbed.load.schedule import PlannedTransaction, WriterSchedule, WriterSpec
 from crossfeed.testbed.record import CommitRecord, annotate_rows
-from crossfeed.testbed.stores import STORE_WRITERS
+from crossfeed.testbed.stores import create_writer
 from crossfeed.testbed.stores.base import Statement
 
 _RECORD_FILE_ROW_COUNT = 50_000
@@ -39,7 +39,7 @@ class Writer:
         self.is_stopped = False
         self._spec = spec
         self._table = TABLES[spec.table_name]
-        self._stores = [STORE_WRITERS[spec.table_name](url) for url in spec.dataset.urls[self._table.source]]
+        self._stores = [create_writer(spec.table_name, url) for url in spec.dataset.urls[self._table.source]]
         self._schedule = WriterSchedule(spec)
         self._record = CommitRecord(spec.dataset.record_directory)
         self._unrecorded_rows: list[pa.Table] = []

@@ -43,7 +43,7 @@ class Run:
         """`on_caught_up` is called once every figure is measured, before the final samples are read."""
         scenario, deployment, history = self._scenario, self._deployment, self.history
         with ExitStack() as resources, ExitStack() as clients:
-            if scenario.checks != "versions":
+            if scenario.checks != "versions" and scenario.order_store == "postgres":
                 connection = psycopg.connect(deployment.postgres_url, autocommit=True)
                 self._postgres = resources.enter_context(connection)
             resources.enter_context(run_in_threads(self.recorder.list_readers()))

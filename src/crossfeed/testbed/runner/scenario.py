@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME
+from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, OrderStore, RateStore
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.mixes import MIXES, MixName
@@ -54,6 +54,8 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     duration_seconds: Duration | None = None
     load_during_backfill: bool = False
     seed: int = 1
+    order_store: OrderStore = "postgres"
+    rate_store: RateStore = "delta"
     view_sql: str = ""
     extra_views: dict[str, str] = {}
     group_name: str | None = None

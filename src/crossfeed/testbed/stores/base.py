@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import pyarrow as pa
 
@@ -19,6 +19,15 @@ class Statement(NamedTuple):
     deleted_rows: Sequence[Row]
     written_rows: Sequence[Row]
     columns: tuple[str, ...]
+
+
+class CommitReader(Protocol):
+    """Finds the positions of the commits of orders, whose token is an xid or a GTID's number."""
+
+    def read_commits(self) -> list[tuple[int, int]]:
+        """Return the token and the position of each commit since the last call."""
+
+    def close(self) -> None: ...
 
 
 class StoreWriter(ABC):
@@ -45,7 +54,7 @@ class StoreWriter(ABC):
     def commit_transaction(self, statements: Sequence[Statement]) -> int:
         """Apply `statements` atomically, and return the commit's token.
 
-        The token is the commit's exact position as an integer, except in PostgreSQL, where it is the xid.
+        The token is the commit's exact position as an integer, except for orders: see `CommitReader`.
         """
 
     def close(self) -> None:  # noqa: B027

@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.model.errors import LogGapError, TransientError
-from crossfeed.sources.mysql.connection import TIMEOUT_SECONDS, Connection
+from crossfeed.sources.mysql.connection import Connection
 from crossfeed.sources.mysql.log import event_kernels as events
 from crossfeed.sources.mysql.log.gtids import GtidSet, request_events
 from crossfeed.sources.mysql.log.row_events import RowEvents
@@ -78,7 +78,7 @@ class BinlogReader:
             raise LogGapError(f"{self._label}: the protocol cannot resume at {start.position}, beyond 4 GiB")
         else:
             request_events(connection, replica_id, start.position.file_name, first_offset)
-        self._buffer = PacketBuffer(connection, TIMEOUT_SECONDS)
+        self._buffer = PacketBuffer(connection, connection.context.config.max_log_delay)
         self._data = self._buffer.data
         self._read_preamble(start)
 

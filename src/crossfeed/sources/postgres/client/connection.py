@@ -22,6 +22,7 @@ from crossfeed.model.errors import (
     TableLockedError,
     TransientError,
 )
+from crossfeed.sources import keepalive
 from crossfeed.sources.context import ShardContext
 from crossfeed.sources.postgres.client import pooler
 from crossfeed.sources.rate_limit import ThrottledError, retry_throttled
@@ -215,6 +216,9 @@ def _connect(context: ShardContext, cancelled: threading.Event, overrides: dict[
         "connect_timeout": RESPONSE_TIMEOUT_SECONDS,
         "application_name": "crossfeed",
         "target_session_attrs": "primary",
+        "keepalives_idle": keepalive.IDLE_SECONDS,
+        "keepalives_interval": keepalive.INTERVAL_SECONDS,
+        "keepalives_count": keepalive.PROBE_COUNT,
     }
     parameters: dict[str, Any] = defaults | parse_url(context) | {"client_encoding": "UTF8"} | overrides
     try:

@@ -17,7 +17,9 @@ from crossfeed.sources.postgres.values.kernels import Integers
 
 # The log offers only flushed records, and an idle server may not flush its last ones for a long time. The
 # commit of an empty logical message flushes them.
-_BARRIER = "pg_logical_emit_message(true, 'crossfeed', '')"
+# On Aurora, the function can return an LSN that the log does not reach. LEAST evaluates in order.
+EMIT_MESSAGE = "least(pg_logical_emit_message(true, 'crossfeed', {}), pg_current_wal_insert_lsn())"
+_BARRIER = EMIT_MESSAGE.format("''")
 HEAD_QUERY = f"""
 SELECT CASE WHEN inserted <= pg_current_wal_flush_lsn() THEN inserted ELSE {_BARRIER} END::text
 FROM pg_current_wal_insert_lsn() AS inserted

@@ -18,7 +18,7 @@ import msgspec
 import numpy as np
 
 from crossfeed.sources.postgres.client.connection import LONG_TIMEOUT_SECONDS, Connection, ConnectionPool
-from crossfeed.sources.postgres.client.transactions import fetch_head_lsn, parse_lsn
+from crossfeed.sources.postgres.client.transactions import EMIT_MESSAGE, fetch_head_lsn, parse_lsn
 from crossfeed.sources.postgres.log import slot
 from crossfeed.sources.postgres.log.pgoutput import LOGICAL_MESSAGE, Messages, get_commit_lsn
 from crossfeed.sources.postgres.log.replication import ReplicationStream
@@ -38,9 +38,7 @@ class Marker(msgspec.Struct, frozen=True):
 
 def emit_marker(connection: Connection) -> Marker:
     content = secrets.token_hex(16)
-    [(lsn,)] = connection.query(
-        "SELECT pg_logical_emit_message(true, 'crossfeed', %s::text)::text", [content]
-    )
+    [(lsn,)] = connection.query(f"SELECT {EMIT_MESSAGE.format('%s::text')}::text", [content])
     return Marker(parse_lsn(lsn), fetch_head_lsn(connection), content)
 
 

@@ -11,6 +11,7 @@ import re
 from crossfeed.model.errors import ConfigError
 from crossfeed.sources.postgres.client.connection import Connection
 from crossfeed.sources.postgres.failover.commit_gate import STANDBY_TIMEOUT_SECONDS
+from crossfeed.sources.postgres.providers import format_setting_fix
 
 _SETTINGS_QUERY = "SELECT current_setting('synchronous_standby_names'), current_setting('application_name')"
 # Any role sees these columns. The WAL sender of a standby has no database.
@@ -34,8 +35,8 @@ def check_standby_names(connection: Connection) -> None:
         raise ConfigError(
             f"{connection.context.label}: synchronous_standby_names is {setting!r}, which would make capture "
             f"(application_name {application_name!r}) a synchronous standby",
-            "List only the real standbys, by their application_name in pg_stat_replication. Run: ALTER "
-            "SYSTEM SET synchronous_standby_names = 'standby1, standby2'; SELECT pg_reload_conf();",
+            "List only the real standbys, by their application_name in pg_stat_replication. "
+            + format_setting_fix(connection, "synchronous_standby_names", "'standby1, standby2'"),
         )
 
 
