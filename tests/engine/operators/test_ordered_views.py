@@ -214,6 +214,16 @@ def test_variance_keeps_its_digits_beside_a_large_mean():
     assert count_view_rows(tables.load_view("SELECT var_samp(v), stddev(v) AS s FROM db.t")) == {(1, 1): 1}
 
 
+@pytest.mark.parametrize("unit", ["1e0", "1e152"])
+def test_moments_of_large_values_do_not_overflow(unit):
+    tables = LiteralTables(
+        t=("id BIGINT; v DOUBLE", 100, f"SELECT range, range % 2 * {unit} FROM range(1000)")
+    )
+    sql = "SELECT stddev(v) AS s, var_pop(v) AS p, corr(v, id % 2) AS c FROM db.t"
+    [actual], [expected] = count_view_rows(tables.load_view(sql)), tables.compute_expected_rows(sql)
+    assert actual == pytest.approx(expected)
+
+
 @pytest.mark.parametrize(
     ("sql", "is_blocked"),
     [

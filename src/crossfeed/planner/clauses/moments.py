@@ -11,8 +11,8 @@ from collections.abc import Callable, Sequence
 from crossfeed.planner.clauses.aggregate_calls import AggregateCall, guard_value
 from crossfeed.planner.clauses.state import Bound, QueryState
 
-# `$1` is n, `$2` is n² times the covariance, and `$3` and `$4` are n² times the variances.
-_POPULATION, _SAMPLE = "$2 / $1 / $1", "$2 / $1 / ($1 - 1)"
+# `$1` is n, `$2` is n times the covariance, and `$3` and `$4` are n times the variances.
+_POPULATION, _SAMPLE = "$2 / $1", "$2 / ($1 - 1)"
 MOMENT_FUNCTIONS = {
     "var_pop": (1, _POPULATION),
     "var_samp": (2, _SAMPLE),
@@ -48,7 +48,9 @@ def lower_moments(
         product = state.bind_template("numeric_multiply($1, $2)", first, second)
         difference = "numeric_subtract(numeric_multiply(CAST($1 AS VARCHAR), $2), numeric_multiply($3, $4))"
         sums = map(add_exact_sum, (product, first, second))
-        return state.bind_template(f"CAST({difference} AS DOUBLE)", count, *sums)
+        # n² times the covariance can exceed a DOUBLE where DuckDB's state, which is n times it, does not.
+        quotient = f"numeric_divide({difference}, CAST(greatest($1, 1) AS VARCHAR))"
+        return state.bind_template(f"CAST({quotient} AS DOUBLE)", count, *sums)
 
     moments = [compute_moment(x, y)]
     moments += [compute_moment(x, x), compute_moment(y, y)] if call.name == "corr" else []
