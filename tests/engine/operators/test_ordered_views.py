@@ -199,6 +199,15 @@ def test_left_side_of_an_as_of_join_is_loaded_last():
     assert [mirror.name for mirror in plan.mirrors] == ["tms_shipments", "erp_orders"]
 
 
+@pytest.mark.parametrize(
+    "zero", ["0.0", pytest.param("-0.0", marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
+)
+def test_verify_keeps_a_filter_on_a_partition_key_above_its_window(zero, tmp_path):
+    tables = LiteralTables(t=("id BIGINT; v DOUBLE", 100, f"VALUES (1, '0.0'), (2, '{zero}')"))
+    sql = "SELECT id, n FROM (SELECT *, count(*) OVER (PARTITION BY v) n FROM db.t) WHERE v::VARCHAR = '0.0'"
+    verify_literal_view(tables, tables.load_view(sql), sql, tmp_path)
+
+
 def test_running_sum_of_doubles_is_rounded_once():
     values = [0.1, 0.2, 0.3, 1e17, -1e17, -0.6, 1e-30, 1e300, -1e300, math.inf, -math.inf]
     rows = ", ".join(f"({index}, '{value}'::DOUBLE)" for index, value in enumerate(values))

@@ -8,6 +8,8 @@ that could apply the target, it moves freely, so that the other nodes keep up an
 The targets of a shared group's views move together, and are served by one record.
 
 A served record is only replaced by a later one, also when a new coordinator takes it over.
+Its write waits while the object store fails. The targets then stay, but nodes are still assigned and listed,
+and keep the versions that the stored records name.
 """
 
 import asyncio
@@ -76,6 +78,9 @@ class QueryNodeCoordinator:
         self._targets: dict[int, ViewRecord] = {}
         self._served: dict[str, ViewRecord] = {}
         self._written: dict[str, ViewRecord] = {}
+        self._stored_ids: set[SnapshotId] = set()
+        self._stored_names: set[str] | None = None
+        self._served_write: asyncio.Task[None] | None = None
         self._group_keys: set[str] = set()
         self._records: dict[str, OwnedRecord[Any]] = {}
         self._balanced_at: dict[int, float] = defaultdict(time.monotonic)
@@ -84,6 +89,13 @@ class QueryNodeCoordinator:
         self._expected_node_count = 0
 
     async def run(self) -> None:
+        try:
+            await self._coordinate_nodes()
+        finally:
+            if self._served_write:
+                self._served_write.cancel()
+
+    async def _coordinate_nodes(self) -> None:
         changed, assigned_at, assigned_catalog = self._membership.serving_changed, 0.0, None
         directory = await retry_transient_errors(
             lambda: asyncio.to_thread(read_record, self._metadata, DIRECTORY_KEY, ServingDirectory)
@@ -98,6 +110,7 @@ class QueryNodeCoordinator:
             lambda: asyncio.to_thread(self._metadata.get_prefix, SERVING_PREFIX)
         )
         self._written = decode_served_records(stored)
+        self._stored_ids = _get_snapshot_ids(self._written.values())
         self._group_keys = {key for key in stored if key.startswith(SERVED_GROUP_PREFIX)}
         while True:
             changed.clear()
@@ -111,13 +124,22 @@ class QueryNodeCoordinator:
                 is_new |= build not in self._targets
                 groups[(record := self._membership.view_reports[build].record).group].append(record)
             for records in groups.values():
-                self._advance_targets(records, reports)
+                if self._served_write:
+                    self._targets = {record.build: record for record in records} | self._targets
+                else:
+                    self._advance_targets(records, reports)
             if is_new or time.monotonic() - assigned_at >= _ASSIGNMENT_INTERVAL:
                 assigned_at, assigned_catalog = time.monotonic(), catalog
                 self._assign_shards(reports)
                 self._send_assignments(names, catalog.next_build)
                 await self._write_directory(names, reports)
-            await self._write_served_records(set(names.values()))
+            write = self._served_write or asyncio.create_task(self._write_served_records(set(names.values())))
+            self._served_write = write
+            await asyncio.wait([write], timeout=_ASSIGNMENT_INTERVAL)
+            if not write.done():
+                continue
+            self._served_write = None
+            write.result()
             self._release_stopping_nodes(reports)
             await asyncio.sleep(_PASS_DELAY_PER_NODE * len(reports))
             await wait_for_event(changed, _ASSIGNMENT_INTERVAL)
@@ -182,6 +204,13 @@ class QueryNodeCoordinator:
             self._records.pop(key, None)
             await retry_transient_errors(functools.partial(asyncio.to_thread, self._metadata.delete, key))
         self._group_keys = {key for key in values if key.startswith(SERVED_GROUP_PREFIX)}
+        self._stored_ids = _get_snapshot_ids(self._written.values())
+        if view_names != self._stored_names:
+            stored = await asyncio.to_thread(self._metadata.get_prefix, SERVED_RECORD_PREFIX)
+            for key in stored.keys() - set(map(get_served_key, view_names)):
+                self._records.pop(key, None)
+                await asyncio.to_thread(self._metadata.delete, key)
+            self._stored_names = view_names
 
     def _assign_shards(self, reports: Mapping[Connection, QueryNodeReport]) -> None:
         """A node keeps its shard, unless `ShardPlacement` has long had a move for it."""
@@ -236,7 +265,7 @@ class QueryNodeCoordinator:
 
     def _send_assignments(self, names: dict[int, str], next_build: int) -> None:
         targets = {build: _drop_positions(record) for build, record in self._targets.items()}
-        served_ids = [SnapshotId(record.build, record.manifest.sequence) for record in self._served.values()]
+        served_ids = sorted(self._stored_ids | _get_snapshot_ids(self._served.values()))
         for connection, shard in self._shards.items():
             connection.notify(ShardAssignment(shard, names, next_build, targets, served_ids))
 
@@ -265,14 +294,7 @@ class QueryNodeCoordinator:
         nodes = sorted(
             QueryNodeEntry(report.address, report.shard) for report in reports.values() if report.shard
         )
-        previous = self._records.get(DIRECTORY_KEY)
-        has_same_views = previous is not None and previous.value.view_names == names
         await self._write_record(DIRECTORY_KEY, ServingDirectory(self._epoch, names, tuple(nodes), problems))
-        if not has_same_views:
-            stored = await asyncio.to_thread(self._metadata.get_prefix, SERVED_RECORD_PREFIX)
-            for key in stored.keys() - set(map(get_served_key, names.values())):
-                self._records.pop(key, None)
-                await asyncio.to_thread(self._metadata.delete, key)
 
     async def _write_record(self, key: str, value: ViewRecord | ServedGroup | ServingDirectory) -> None:
         def is_behind(stored: Any) -> bool:
@@ -297,6 +319,10 @@ class QueryNodeCoordinator:
 
 def _find_uncovered(reports: Iterable[QueryNodeReport]) -> QueryShard | None:
     return find_missing_shard(report.shard for report in reports if report.shard)
+
+
+def _get_snapshot_ids(records: Iterable[ViewRecord]) -> set[SnapshotId]:
+    return {SnapshotId(record.build, record.manifest.sequence) for record in records}
 
 
 def _drop_positions(record: ViewRecord) -> ViewRecord:
