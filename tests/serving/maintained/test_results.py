@@ -7,7 +7,7 @@ import duckdb
 import psycopg
 import pytest
 
-from crossfeed.serving.maintained import registry
+from crossfeed.serving.maintained import registry, results
 from crossfeed.serving.scan.deltas import compute_delta
 from crossfeed.serving.shortcuts import Shortcuts
 from tests.serving.gateway import Gateway, apply_delta, build_keys, build_status, load_view
@@ -98,6 +98,16 @@ def test_moving_time_range_is_answered_from_a_rollup(gateway, tmp_path):
         assert "from a rollup" in explain_scan(connection, sql.format(30))
 
 
+def test_rollup_that_is_too_far_behind_waits_for_further_scans(gateway, monkeypatch):
+    sql = "SELECT sum(weight) FROM events WHERE quantity > {}"
+    with gateway.connect() as connection:
+        assert "from a rollup" in [explain_scan(connection, sql.format(number)) for number in range(4)][-1]
+        replace_row(gateway, 7)
+        monkeypatch.setattr(results, "ROWS_PER_CHANGE", 10**6)
+        plans = [explain_scan(connection, sql.format(number)) for number in range(10, 14)]
+    assert ["from a rollup" in plan for plan in plans] == [False, False, False, True]
+
+
 def test_delta_has_only_the_changed_rows(gateway):
     old = get_version(gateway)
     replace_row(gateway, 7)
@@ -113,8 +123,7 @@ def test_results_stay_within_their_budget(tmp_path):
         for number in range(60):
             connection.execute(f"{sql.format(0)} LIMIT {100 + number}")
             connection.execute(sql.format(number))
-        results = get_version(gateway).results
-        assert 50_000 < results._byte_count <= 100_000
+        assert 50_000 < get_version(gateway).results._byte_count <= 100_000
         assert "from a maintained result" in explain_scan(connection, sql.format(0))
 
 

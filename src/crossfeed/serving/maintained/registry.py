@@ -5,6 +5,7 @@ short, the results that save the fewest scanned rows for each byte go first. A r
 whose replaced rows the next delta needs, and those count as memory too.
 """
 
+import math
 import threading
 import time
 import weakref
@@ -22,6 +23,7 @@ if TYPE_CHECKING:
 
 _BUDGET_SHARE = 0.125  # Of `BufferPool.max_bytes`, for results, and as much again for pinned rows.
 _MAX_RESULT_SHARE = 0.1  # Of the budget.
+_MAX_RESULT_BYTES = 128 << 20  # The writer copies a result, and applies no version meanwhile.
 _MAX_ENTRY_COUNT = 20_000
 _HALF_LIFE_LOOKUP_COUNT = 20_000
 _BUILD_TIMEOUT_SECONDS = 30
@@ -44,6 +46,7 @@ class Request(NamedTuple):
         is_exact: Whether a result must have no other keys, and `measures` in this order.
         min_use_count: The number of scans from which a result is worth building.
         measure_data: The definition of each of `measures`, so that one rollup can have those of many scans.
+        max_bytes: Reading a larger result takes longer than the scan.
     """
 
     signature: bytes
@@ -52,6 +55,7 @@ class Request(NamedTuple):
     is_exact: bool
     min_use_count: int
     measure_data: tuple[bytes, ...] = ()
+    max_bytes: float = math.inf
 
     @property
     def entry_key(self) -> Hashable:
@@ -104,7 +108,7 @@ class ResultRegistry(SharedObject):
     def __init__(self, pool: BufferPool) -> None:
         self.pinned_versions: dict[int, TableVersion] = {}
         self._max_bytes = int(_BUDGET_SHARE * pool.max_bytes)
-        self.max_result_bytes = int(_MAX_RESULT_SHARE * self._max_bytes)
+        self.max_result_bytes = min(int(_MAX_RESULT_SHARE * self._max_bytes), _MAX_RESULT_BYTES)
         self._versions: weakref.WeakValueDictionary[int, TableVersion] = weakref.WeakValueDictionary()
         self._entries: dict[Hashable, _Entry] = {}
         self._stored: dict[Hashable, _Entry] = {}
@@ -134,8 +138,11 @@ class ResultRegistry(SharedObject):
             self._lookup_count += 1
             if self._lookup_count % _HALF_LIFE_LOOKUP_COUNT == 0 or len(self._entries) > _MAX_ENTRY_COUNT:
                 self._decay_entries()
-            for request in requests:
-                if entry := self._find_stored_entry(request):
+            for index, request in enumerate(requests):
+                if (entry := self._find_stored_entry(request)) and entry.result:
+                    if entry.result.byte_count > request.max_bytes:
+                        requests = requests[:index]
+                        break
                     entry.saved_row_count += row_count
                     return Advice(entry.result)
             advice, now = Advice(), time.monotonic()

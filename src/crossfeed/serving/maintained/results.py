@@ -123,6 +123,8 @@ class MaintainedScan:
                 entry_key = advice.result.entry_key if advice.result else requests[1].entry_key
                 call_owner(self._registry, ResultRegistry.discard_result, entry_key, True)
                 return None
+            if groups is None:
+                return None
             self.method = "aggregated from a rollup"
             if len(groups) <= _SMALL_GROUP_COUNT:
                 self._store_groups(request, groups, None, is_new=True)
@@ -135,7 +137,7 @@ class MaintainedScan:
             return None
         return self._store_groups(request, self._build_groups(definition), None, is_new=True)
 
-    def _read_rollup(self, use: RollupUse, request: Request, advice: Advice) -> Groups:
+    def _read_rollup(self, use: RollupUse, request: Request, advice: Advice) -> Groups | None:
         if advice.result:
             keys, measures = pickle.loads(advice.result.data[1])
         else:
@@ -143,7 +145,12 @@ class MaintainedScan:
             measures = tuple(dict.fromkeys([*use.measures, *map(pickle.loads, advice.measure_data)]))
         plan = self._scan.plan.replan_scan(self._version, use.conditions)
         definition = _Definition(plan, keys, measures)
-        if (groups := advice.result and self._update_groups(definition, advice.result)) is None:
+        if advice.result:
+            if (groups := self._update_groups(definition, advice.result)) is None:
+                # This scan may be far smaller than a build, so further ones must ask for that.
+                call_owner(self._registry, ResultRegistry.discard_result, advice.result.entry_key, False)
+                return None
+        else:
             groups = self._build_groups(definition, use.max_group_count)
             request = request._replace(
                 keys=tuple(sorted(map(_compute_digest, keys))), measures=tuple(map(_compute_digest, measures))
@@ -278,6 +285,7 @@ def _build_rollup_request(use: RollupUse) -> Request:
         is_exact=False,
         min_use_count=use.min_use_count,
         measure_data=tuple(map(pickle.dumps, use.measures)),
+        max_bytes=use.max_bytes,
     )
 
 

@@ -26,6 +26,7 @@ ROWS_PER_GROUP = 32
 """With fewer scanned rows for each of its groups, a rollup is no faster than the scan."""
 _MAX_DOMAIN_SIZE = 4096
 _MIN_USE_COUNT = 3
+_MAX_GROUP_BYTES = 128
 _DAY_MICROSECONDS = 86_400 * 10**6
 _TIMESTAMP_TYPES = ("TIMESTAMP", "TIMESTAMP WITH TIME ZONE")
 
@@ -67,6 +68,10 @@ class RollupUse(NamedTuple):
     @property
     def max_group_count(self) -> int:
         return max(self.plan.version.fact.row_count // max(ROWS_PER_GROUP, 1), 1)
+
+    @property
+    def max_bytes(self) -> int:
+        return _MAX_GROUP_BYTES * self.plan.max_row_count // max(ROWS_PER_GROUP, 1)
 
     @property
     def min_use_count(self) -> int:
