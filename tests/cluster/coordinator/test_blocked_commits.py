@@ -1,7 +1,4 @@
-"""What must go on while a two-phase commit waits for a store that answers reads, but rejects writes.
-
-A case with `is_full` has a control, in which the stores accept every write.
-"""
+"""What must go on while a two-phase commit waits for a store that answers reads, but rejects writes."""
 
 import json
 import threading
@@ -24,8 +21,6 @@ from tests.waiting import wait_until
 
 VIEWS = {"ids": "SELECT id FROM east.orders"}
 SHARD_OPTIONS = ("--shard-count", "1")
-KNOWN_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError)
-with_and_without_fault = pytest.mark.parametrize("is_full", [False, pytest.param(True, marks=KNOWN_FAILURE)])
 
 
 @pytest.fixture
@@ -63,15 +58,13 @@ def start_sharded_roles(cluster):
     return query_node
 
 
-@with_and_without_fault
-def test_paused_gateway_answers_while_etcd_is_full(cluster, etcd, bucket, is_full):
+def test_paused_gateway_answers_while_etcd_is_full(cluster, etcd, bucket):
     def raise_alarm_before_copy(path):
         if "/history/" in path:
-            if is_full:
-                body = json.dumps({"action": "ACTIVATE", "alarm": "NOSPACE"})
-                urllib3.request(
-                    "POST", f"{etcd.urls[0].replace('etcd:', 'http:')}/v3/maintenance/alarm", body=body
-                )
+            body = json.dumps({"action": "ACTIVATE", "alarm": "NOSPACE"})
+            urllib3.request(
+                "POST", f"{etcd.urls[0].replace('etcd:', 'http:')}/v3/maintenance/alarm", body=body
+            )
             has_prepared.set()
 
     cluster.start_all_roles(VIEWS)
@@ -84,11 +77,10 @@ def test_paused_gateway_answers_while_etcd_is_full(cluster, etcd, bucket, is_ful
     wait_until(lambda: can_query(cluster), timeout=20)
 
 
-@with_and_without_fault
-def test_view_is_removed_from_a_full_bucket(cluster, bucket, is_full):
+def test_view_is_removed_from_a_full_bucket(cluster, bucket):
     cluster.start_all_roles(VIEWS | {"large": "FROM east.orders"})
     cluster.wait_for_rows("large", [(1, 10), (2, 20)])
-    bucket.rejects_write = lambda path: is_full
+    bucket.rejects_write = lambda path: True
     cluster.write_file(cluster.coordinator, VIEWS)
     cluster.reload_node(cluster.coordinator)
     wait_until(lambda: len(cluster.read_catalog().definitions) == 1, timeout=20)
@@ -128,7 +120,7 @@ def test_paused_gateway_answers_while_a_served_record_waits(cluster, bucket):
     wait_until(lambda: can_query(cluster), timeout=30)
 
 
-@KNOWN_FAILURE
+@pytest.mark.xfail(strict=True, raises=AssertionError)
 @pytest.mark.parametrize("role", ["gateway", "query"])
 def test_node_restarts_while_a_served_record_waits(cluster, bucket, role):
     node = {"query": start_sharded_roles(cluster), "gateway": cluster.gateway}[role]
