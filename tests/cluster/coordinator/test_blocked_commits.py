@@ -11,6 +11,7 @@ import pytest
 import urllib3
 
 from crossfeed.storage.history import PREPARED_KEY
+from crossfeed.storage.records import read_view_snapshot
 from crossfeed.storage.serving_records import DIRECTORY_KEY, SERVING_PREFIX
 from crossfeed.testbed.servers import EtcdCluster
 from tests.cli.support import execute_sql
@@ -99,14 +100,19 @@ def test_query_node_is_replaced_while_the_bucket_is_full(cluster, bucket):
 
 
 def block_served_record(cluster, bucket):
-    """Commit a version, and reject every write from its served record's copy onwards."""
+    """Commit new rows, and reject every write from its served record's copy onwards."""
+
+    def read_manifests():
+        return [record.manifest for record in read_view_snapshot(cluster.metadata).records.values()]
 
     def rejects_write(path):
-        prepared = cluster.metadata.get(PREPARED_KEY)
-        if prepared and SERVING_PREFIX.encode() in prepared.value:
-            is_blocked.set()
+        if read_manifests() != first_manifests:
+            prepared = cluster.metadata.get(PREPARED_KEY)
+            if prepared and SERVING_PREFIX.encode() in prepared.value:
+                is_blocked.set()
         return is_blocked.is_set()
 
+    first_manifests = read_manifests()
     is_blocked, bucket.rejects_write = threading.Event(), rejects_write
     execute_sql(cluster.sources["east"], "INSERT INTO orders VALUES (3, 0)")
     wait_until(is_blocked.is_set)
@@ -120,7 +126,6 @@ def test_paused_gateway_answers_while_a_served_record_waits(cluster, bucket):
     wait_until(lambda: can_query(cluster), timeout=30)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 @pytest.mark.parametrize("role", ["gateway", "query"])
 def test_node_restarts_while_a_served_record_waits(cluster, bucket, role):
     node = {"query": start_sharded_roles(cluster), "gateway": cluster.gateway}[role]
