@@ -53,9 +53,12 @@ Other work kept the machine's load average between 80 and 200 on 32 cores, so no
 | Check | Result |
 |---|---|
 | `benchmarks/group_pipeline.py`: 20 different views of 1M orders in one group, 300,000 changes | All equal the oracle. The four pinned cores gave the pipeline 0.8 of one, so its lag of 12 s at the median says nothing |
+| A fact table against its rollup, seven layered views in one group, under updates | Equal in 200 of 200 reads. Apart, 43 differed |
+| The fault test with six views in a group, and four query nodes | Twice it injected no fault, because the lag never fell below 3 s. A step took a worker 0.11 s of CPU and 0.8 s of wall time. Its 189 samples were exact, and all reads had common positions |
 | Objects that a gateway reads for one commit of 8 views | 2, where each view made its own 2 requests in turn before `storage/shared_reads.py` |
 
 **Groups are not the default.** That waits for three measurements on an idle machine: the others' lag while a view is added, the one-view benchmark against the last release, and the fault matrix with `--group`.
+The intended rule: views that read a common view, or one table of a million rows, are related. A view stays in its default group for good, so a view that links two groups joins one and moves no other.
 
 ## Wrong guesses
 
