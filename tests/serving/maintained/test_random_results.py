@@ -7,6 +7,7 @@ import duckdb
 import pytest
 
 from crossfeed.model.plan import InputColumn
+from crossfeed.model.stored_view import StoredView
 from crossfeed.serving.maintained.results import MaintainedScan
 from crossfeed.serving.scan.deltas import compute_delta
 from crossfeed.serving.scan.requests import Aggregate, Call
@@ -143,3 +144,17 @@ def test_delta_turns_the_rows_of_one_version_into_those_of_another(context, pool
         for (old, old_rows), (new, new_rows) in (history[-2:], generator.sample(history, 2)):
             delta = compute_delta(old, new)
             assert old_rows + read_subset(new, delta.added) == new_rows + read_subset(old, delta.removed)
+
+
+def test_summaries_for_a_gateway_equal_plain_ones(context, pool):
+    generator = random.Random("summaries")
+    table = ComparedTable(context, pool, StoredView(build_view(generator).fact, ()))
+    aggregates = [
+        Aggregate("count_distinct", InputColumn(0, "tiny"), is_summarized=True),
+        Aggregate("quantile_cont", WEIGHT, 0.9, is_summarized=True),
+        Aggregate("quantile_disc", InputColumn(0, "due_on"), 0.5, is_summarized=True),
+    ]
+    for _ in range(6):
+        change_relation(table, generator, "fact", 2500, 6000)
+        methods = [compare_scans(table, table.version, [], keys, aggregates) for keys in ([], TEXTS[:1])]
+    assert methods == ["aggregated from a maintained result"] * 2
