@@ -35,3 +35,9 @@ Half of the rich and dashboards queries ended in DuckDB, for 5 to 30 ms on a few
 
 Keys and equalities on text without a dictionary, `LIKE` with several wildcards or in DuckDB's dialect, a quotient of doubles whose divisor's bounds
 include 0, and variances in query nodes, which export DuckDB's states.
+
+## Extracts
+
+One kernel now frames a large result's rows, and the tests for rare spellings use no regular expression. On a loaded machine, four columns
+went from 1.0 to 1.5-1.8 million rows for each CPU second, and ten columns from 0.4-0.5 to 0.4-0.7, in three runs each. The target of 2 million is missed. The
+rows still pass through DuckDB to be formatted.

@@ -51,3 +51,44 @@ The pinned versions are copies, because the merge policy would take the original
 
 A result of plain sums with few groups is kept at its first scan, since that costs nothing more. Others wait for the second or third.
 Eviction is by saved rows for each byte, with a half-life of 20,000 lookups.
+
+A result has at most 128 MiB, since the writer copies it under its interpreter's lock. A scan neither reads a rollup that has more than 4 bytes for
+each of its own rows, nor rebuilds one that has fallen behind.
+
+## Measurements
+
+```sh
+python -m benchmarks.query_mixes --mix fair --mix dashboards --rows 40000000 --change-rate 20000 --queries 1000 --warm-up-queries 2500
+```
+
+These are single runs of the same 1,000 queries, on a machine with a load over 100 on 32 virtual cores. They include [the kernel's new operators](kernel-gaps.md),
+which the fair mix does not use, and predate the three limits of the last paragraph. The earlier code ran without the warm-up, which adds about 8 ms to its mean, mostly for the lookups' indexes.
+
+| Fair mix, CPU ms | Before | After |
+|---|---|---|
+| Mean | 65 | 37 |
+| p50, p99 | 18, 791 | 14, 452 |
+| Sums | 63 | 35 |
+| Distinct counts | 95 | 78 |
+| Maxima | 51 | 30 |
+| Medians | 45 | 32 |
+
+The warm-up is only six seconds of traffic, so results were still being built. The 37 ms were:
+
+| Part | Share of the queries | ms of the mean |
+|---|---|---|
+| Large scans without a result, mostly with too many groups to keep: by customer and day, or distinct customers in many groups | 2% | 9.4 |
+| Small scans | 67% | 6.8 |
+| Building results and rollups | 5% | 7.3 |
+| Updating results, of which the delta itself is 0.6 | 11% | 4.1 |
+| Decoding results, and finding their top groups | | 3.5 |
+| Planning, finishing and encoding | All | About 6 |
+
+So an update costs 37 ms on average, but most of that is in the few results with millions of groups, which are copied and decoded whole.
+The target of a tenth of ClickHouse's CPU is missed, and 100M rows were not measured. What stands in the way, in order:
+
+1. Top-N queries with nearly a group for each row. Hashing takes 50 ns a row, and no result is small enough. Keeping only the leading groups, with a bound on the others, would be.
+2. The first scans of new literals on `amount`, which no rollup covers. [Compiling them](compiled-scans.md) did not pay.
+3. A result of many groups should be decoded only for its top groups.
+
+The rollups' own gain was not measured apart. `--disable uses_rollups` does that.

@@ -20,6 +20,7 @@ from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.index_builds import scan_for_keys
 from crossfeed.serving.store.packed_strings import gather_strings, pack_strings, unpack_strings
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
+from crossfeed.serving.wire.data_rows import frame_many_rows
 
 
 def compile_store_kernels(pool: BufferPool) -> StoredTable:
@@ -56,4 +57,5 @@ def compile_serving_kernels(database: QueryDatabase) -> None:
     text_search.search_ranges(
         (0, 4), 0, vector, vector, np.empty(0, np.uint8), (True, True, True), np.empty(0, np.uint8)
     )
+    frame_many_rows([numerics], b"D")
     kernel.add_bits(vector, vector)

@@ -21,6 +21,7 @@ from crossfeed.serving.sql.values.expression import NATIVE_TYPES, Expression, ge
 from crossfeed.serving.sql.values.text_format import format_json, format_text
 from crossfeed.serving.sql.values.time_zones import get_text_pattern
 from crossfeed.serving.wire import pg_types
+from crossfeed.serving.wire.data_rows import frame_many_rows
 from crossfeed.serving.wire.pg_types import PgType
 
 # PostgreSQL counts from 2000-01-01.
@@ -165,8 +166,7 @@ def encode_data_rows(columns: Sequence[pa.Array], message_type: bytes = b"D") ->
     """Return a DataRow message per row. A binary COPY row has the same body, in message type `d`."""
     if len(columns[0]) < _MIN_VECTORIZED_ROW_COUNT:
         return frame_data_rows([column.to_pylist() for column in columns], message_type)
-    parts = [part for column in columns for part in (_pack_lengths(column), column)]
-    return _frame_messages(message_type, _concatenate(len(columns).to_bytes(2), *parts))
+    return frame_many_rows(columns, message_type)
 
 
 def frame_data_rows(columns: Sequence[Sequence[bytes | None]], message_type: bytes = b"D") -> pa.Array:
@@ -230,18 +230,28 @@ def _encode_text(values: pa.Array, pg_type: PgType) -> pa.Array:
         return _format_intervals(values)
     if pg_type is pg_types.NUMERIC:
         # DuckDB omits the leading zero when the precision equals the scale.
-        return _replace_where_present(values, r"^(-?)\.", r"\10.")
+        return _replace_where_present(values, r"^(-?)\.", r"\10.", _has_leading_point)
     if pg_type in _EPOCH_OFFSETS:
-        return _replace_where_present(values, r" \(BC\)(.*)", r"\1 BC")
+        return _replace_where_present(values, r" \(BC\)(.*)", r"\1 BC", _has_era)
     return values
 
 
-def _replace_where_present(values: pa.Array, pattern: str, replacement: str) -> pa.Array:
-    """Replace `pattern`. Matching is several times cheaper than replacing, and matches are rare."""
+def _has_leading_point(values: pa.Array) -> bool:
+    return any(pc.starts_with(values, prefix).true_count for prefix in (".", "-."))
+
+
+def _has_era(values: pa.Array) -> bool:
+    return b"(" in bytes(get_contiguous_bytes(values.cast(_BYTES)))
+
+
+def _replace_where_present(
+    values: pa.Array, pattern: str, replacement: str, may_match: Callable[[pa.Array], bool]
+) -> pa.Array:
+    """Replace `pattern`. `may_match` is many times cheaper than that, and matches are rare."""
     if len(values) < _MIN_VECTORIZED_ROW_COUNT:  # Arrow compiles the pattern in each call.
         has_match = any(map(re.compile(pattern).search, filter(None, values.to_pylist())))
     else:
-        has_match = pc.any(pc.match_substring_regex(values, pattern)).as_py()
+        has_match = values.null_count < len(values) and may_match(values)
     return pc.replace_substring_regex(values, pattern, replacement) if has_match else values
 
 
