@@ -24,6 +24,14 @@ A segment's header has the whole record that registers it, so the usual batch ne
 Format 3 planned to write an idle position only every 10 s, and to delay the acknowledgement. That was rejected by reasoning: a view's position would then be ahead of the restored checkpoint, and ClickHouse's position is a count of polls,
 which a restored capture would repeat with other contents. **The cost is one small write for each move of an idle log**, at most as many as a busy log has segments. A capture therefore also stops while the object store is down.
 
+Objects written a second for this purpose, with one view of PostgreSQL, counted once over 15 s:
+
+| The source | The coordinator | Capture |
+|---|---|---|
+| Has no write | 0 | 0 |
+| Writes only other tables | 4.7 | 4.7 |
+| Writes the view's table | 4.4 | 0 |
+
 An export's record is copied after its commit and before the table's log shows the version, only when the head has changed. So it can still record an error while the object store is down.
 
 ## When the objects are incomplete

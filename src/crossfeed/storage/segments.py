@@ -114,9 +114,9 @@ def read_segment(store: ObjectStore, name: str) -> Segment:
 
 
 def read_segment_record(store: ObjectStore, name: str) -> bytes:
-    """Raises `UnreadableObjectError` unless the whole segment has been written."""
+    """Raises `UnreadableObjectError` if a segment with a record is incomplete."""
     segment, header_size = read_header(store, name, _StoredSegment)
-    for part in _shift_extents(segment, header_size).parts.values():
+    for part in _shift_extents(segment, header_size).parts.values() if segment.record else ():
         read_table(store, part.extent)
     return segment.record
 

@@ -220,18 +220,20 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
         try:
             with self._translate_errors():
                 name = write_history_copy(self._storage.objects, record, contents)
+            self.object_store_error = None
             revisions = apply_commit(self._fenced, commit, prepared[PREPARED_KEY])
         except TransientError:
             # A full etcd still deletes. Readers would otherwise try to apply the commit, and fail.
             self._fenced.delete(PREPARED_KEY)
             if (revisions := self._read_applied_revisions(commit)) is None:
                 raise
+            self.object_store_error = None
             return revisions
         if revisions is not None:
             self._state = state._replace(record=record.increment_sequence(), revision=revisions[HISTORY_KEY])
         elif (revisions := self._read_applied_revisions(commit)) is None:
             return None
-        self._copied_count, self.object_store_error = uncopied_count, None
+        self._copied_count = uncopied_count
         if contents:
             self._last_copy = _Copy(record, {**contents.locations, **dict.fromkeys(contents.values, name)})
         return revisions
