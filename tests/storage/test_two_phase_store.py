@@ -13,6 +13,7 @@ from crossfeed.cluster.runtime.recovery import recover_if_outdated
 from crossfeed.model.errors import FencedError, TransientError
 from crossfeed.storage.history import (
     PREPARED_KEY,
+    UNCOPIED_CATALOG_KEY,
     OutdatedMetadataError,
     list_history_copies,
     read_copied_values,
@@ -182,6 +183,8 @@ def test_catalog_changes_while_the_object_store_is_full_and_is_copied_later(stor
         metadata.commit_transaction({}, {CATALOG_KEY: b"later"})
         metadata.delete(KEY)
         assert metadata.get(CATALOG_KEY).value == b"later" and metadata.get(KEY) is None
+        assert metadata.get(UNCOPIED_CATALOG_KEY)
     wait_until(lambda: metadata.object_store_error is None and not metadata._is_copy_pending)
     values = read_copied_values(storage.objects)
     assert values[CATALOG_KEY] == b"later" and KEY not in values
+    assert metadata.get(UNCOPIED_CATALOG_KEY) is None

@@ -50,4 +50,4 @@ An independent tester found both within 20 minutes.
 | etcd reaches its quota between the copy and the application | A gateway that had been paused tried to roll the commit forward, and failed every query | The coordinator deletes the prepared commit, which a full etcd allows. Overlaying it in the reader was rejected: another gateway would go on serving the earlier version |
 | The bucket is full | Removing a view, which frees space, waited for its copy | While copies fail, only new versions wait. Other writes are applied at once, and copied later |
 
-The second fix leaves a window: the catalog changes while the bucket is full, the coordinator dies before space is free, captures then follow that catalog, and the metadata is lost before another coordinator starts.
+A restore could then find a catalog that is older than a capture's log, which would seem to have no changes to a removed view's tables. So such a write also sets a key, and no capture starts a session until a copy has cleared it.

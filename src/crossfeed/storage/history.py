@@ -38,7 +38,9 @@ HISTORY_KEY = f"{PIPELINE_KEY}-history"
 OUTDATED_KEY = f"{PIPELINE_KEY}-outdated"
 """Its value is the highest `HistoryRecord` that is known to have existed."""
 PREPARED_KEY = "prepared-commit"
-HISTORY_KEYS = (HISTORY_KEY, OUTDATED_KEY, PREPARED_KEY)
+UNCOPIED_CATALOG_KEY = "uncopied-catalog"
+"""Exists while a restore would find an earlier catalog. No capture may then begin to omit a table."""
+HISTORY_KEYS = (HISTORY_KEY, OUTDATED_KEY, PREPARED_KEY, UNCOPIED_CATALOG_KEY)
 NUMBERS_PER_ERA = 10**12
 """Of epochs, writers and versions."""
 GENERATIONS_PER_ERA = 10**6

@@ -26,6 +26,7 @@ from crossfeed.storage.history import (
     HISTORY_KEYS,
     OUTDATED_KEY,
     PREPARED_KEY,
+    UNCOPIED_CATALOG_KEY,
     CopyContents,
     HistoryRecord,
     HistoryState,
@@ -40,7 +41,13 @@ from crossfeed.storage.marker import StorageMismatchError, check_marker
 from crossfeed.storage.metadata_store import ABSENT, MAX_TRANSACTION_KEY_COUNT
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import PIPELINE_KEY, VIEW_RECORD_PREFIX, VIEWS_PREFIX, is_migration_pending
+from crossfeed.storage.records import (
+    CATALOG_KEY,
+    PIPELINE_KEY,
+    VIEW_RECORD_PREFIX,
+    VIEWS_PREFIX,
+    is_migration_pending,
+)
 from crossfeed.storage.serving_records import SERVED_GROUP_PREFIX, SERVED_RECORD_PREFIX
 
 _VISIBLE_PREFIXES = (VIEWS_PREFIX, SERVED_RECORD_PREFIX, SERVED_GROUP_PREFIX)
@@ -108,7 +115,8 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
         with suppress(_CopyError):
             return self._submit_transaction(expected_revisions, writes)
         try:
-            return self._fenced.commit_transaction(expected_revisions, writes)
+            flag = {UNCOPIED_CATALOG_KEY: b"1"} if CATALOG_KEY in writes else {}
+            return self._fenced.commit_transaction(expected_revisions, {**writes, **flag})
         finally:
             with self._queue_lock:
                 self._uncopied_count += 1
@@ -216,7 +224,9 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
                 return None
         # After an unknown outcome, or a transaction without a copy, the next copy has all values.
         uncopied_count, last_copy, self._last_copy = self._uncopied_count, self._last_copy, None
-        contents = self._build_contents(writes, last_copy if uncopied_count == self._copied_count else None)
+        parent = last_copy if uncopied_count == self._copied_count else None
+        flag = None if parent else self.get(UNCOPIED_CATALOG_KEY)
+        contents = self._build_contents(writes, parent)
         try:
             with self._translate_errors():
                 name = write_history_copy(self._storage.objects, record, contents)
@@ -233,6 +243,10 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
             self._state = state._replace(record=record.increment_sequence(), revision=revisions[HISTORY_KEY])
         elif (revisions := self._read_applied_revisions(commit)) is None:
             return None
+        if flag:
+            self._fenced.commit_transaction(
+                {UNCOPIED_CATALOG_KEY: flag.revision}, {UNCOPIED_CATALOG_KEY: None}
+            )
         self._copied_count = uncopied_count
         if contents:
             self._last_copy = _Copy(record, {**contents.locations, **dict.fromkeys(contents.values, name)})

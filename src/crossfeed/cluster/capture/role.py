@@ -69,6 +69,7 @@ from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Source
 from crossfeed.sources.rate_limit import use_capture_budget
 from crossfeed.sources.registry import create_source
+from crossfeed.storage.history import UNCOPIED_CATALOG_KEY
 from crossfeed.storage.marker import check_marker
 from crossfeed.storage.object_store import LARGE_PROBE_SIZE, ObjectStoreError
 from crossfeed.storage.owned_record import OwnedRecord
@@ -304,6 +305,8 @@ class _ActiveCapture:
                 "Apply that file, or restore the previous one.",
             )
         check_marker(self._node.storage)
+        if self._node.storage.metadata.get(UNCOPIED_CATALOG_KEY):
+            raise TransientError("the coordinator has yet to copy the last catalog to the object store")
         store = self._node.storage.objects
         names = [table.name for table in tables]
         database_id = verify_identity(self._source, names, self._record, self._node.storage.metadata)
