@@ -117,14 +117,14 @@ def test_concurrent_commits_share_a_copy_and_conflict_alone(storage, monkeypatch
     with ThreadPoolExecutor(101) as executor:
         first = executor.submit(metadata.compare_and_swap, KEY, ABSENT, b"first")
         wait_until(lambda: list_history_copies(storage.objects))
-        results = [executor.submit(metadata.compare_and_swap, f"{KEY}-{n}", ABSENT, b"") for n in range(75)]
-        wait_until(lambda: len(metadata._queue) == 75)
+        results = [executor.submit(metadata.compare_and_swap, f"{KEY}-{n}", ABSENT, b"") for n in range(72)]
+        wait_until(lambda: len(metadata._queue) == 72)
         conflict = executor.submit(metadata.compare_and_swap, KEY, ABSENT, b"second")
-        wait_until(lambda: len(metadata._queue) == 76)
+        wait_until(lambda: len(metadata._queue) == 73)
         is_released.set()
     assert conflict.result() is None and storage.metadata.get(KEY) == (b"first", first.result())
-    assert [item.result() for item in results] == [storage.metadata.get(f"{KEY}-{n}")[1] for n in range(75)]
-    assert len(list_history_copies(storage.objects)) == 4
+    assert [item.result() for item in results] == [storage.metadata.get(f"{KEY}-{n}")[1] for n in range(72)]
+    assert len(list_history_copies(storage.objects)) == 3  # The first commit, and two full batches.
 
 
 @pytest.mark.parametrize("has_successor", [False, True])

@@ -22,7 +22,8 @@ def test_views_go_on_without_the_backups_objects(tmp_path, name, is_reloaded):
     append_rows(tmp_path, "orders", 500, 600)
     with ObservedPipeline(tmp_path / "crossfeed.toml") as pipeline:
         wait_until_exact(pipeline, read_tables(tmp_path))
-        assert (storage := open_storage(load_config(pipeline.config_path))).era == 0
+        storage = open_storage(load_config(pipeline.config_path))
+        assert storage.era == 0
         [(version,)] = pipeline.query("SELECT min(version) FROM crossfeed.positions")
         assert pipeline.stop() == 0
         if is_reloaded:
