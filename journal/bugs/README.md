@@ -116,6 +116,10 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [Adding a view hid the restore of a MongoDB shard](mongodb/view-edit-hides-shard-restore.md)
 - [ROW-10 again: a late member was elected by voters with empty disks](mongodb/voters-with-empty-disks.md)
 
+## mysql
+
+- [A column that was dropped and added again elsewhere shifted the captured ones](mysql/moved-column.md)
+
 ## operations
 
 - [`drop --abandon-source` for one dead shard abandoned all shards](operations/abandon-source-with-live-shards.md)
@@ -348,7 +352,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 ## storage
 
 - [ROW-11 and LIMIT-5: objects and metadata were assumed to belong together](storage/absent-storage-directory.md)
-- [A backup that lacked only the last commits took readers back](storage/backup-of-the-last-commits.md)
+- [A backup that lacked only the last commits took readers back](storage/backup-of-the-last-commits.md) *(superseded in part)*
 - [A deleted directory of the local object store stopped views until a restart](storage/deleted-object-directory.md)
 - [A denied compaction of etcd was not reported](storage/denied-etcd-compaction.md)
 - [An empty metadata file started a second pipeline](storage/empty-metadata-file.md)

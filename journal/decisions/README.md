@@ -81,11 +81,12 @@ Each has the problem, the options, their figures and the choice.
 
 ## postgres
 
+- [What limits a backlog and a large transaction](postgres/backlog-limits.md)
 - [PostgreSQL: detecting DDL without event triggers](postgres/ddl-detection.md) *(superseded in part)*
 - [PostgreSQL: one compiled decoder for the log and backfill](postgres/decoding.md)
 - [An optional event trigger unpublishes a table that loses its key](postgres/event-trigger-for-removed-keys.md)
 - [PostgreSQL: filtering the log](postgres/log-filters.md)
-- [Reading PostgreSQL's log: catch-up, egress and large transactions](postgres/log-reading.md)
+- [Reading PostgreSQL's log: catch-up, egress and large transactions](postgres/log-reading.md) *(superseded in part)*
 - [PostgreSQL: lookups as of a position](postgres/lookups.md)
 - [PostgreSQL: key updates with unchanged TOAST values during backfill](postgres/moved-rows.md)
 - [PostgreSQL: partitions that leave or join a table](postgres/partitions.md)
@@ -113,6 +114,7 @@ Each has the problem, the options, their figures and the choice.
 
 - [Format 3: groups, explicit phases, and objects that are sufficient](storage/format-3.md) *(superseded in part)*
 - [Checksums of local files](storage/local-checksums.md)
+- [Restoring the metadata from the objects](storage/restore-from-objects.md)
 - [Stored layers, manifests and takeover](storage/storage.md)
 
 ## testing

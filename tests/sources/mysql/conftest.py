@@ -1,9 +1,13 @@
+"""`MYSQL_FLAVORS="8.0 9"` runs the tests on other versions."""
+
+import os
+
 import pytest
 
 from tests.sources.mysql.database import Database, build_server
 
 
-@pytest.fixture(scope="module", params=["8.4", "mariadb"])
+@pytest.fixture(scope="module", params=os.environ.get("MYSQL_FLAVORS", "8.4 mariadb").split())
 def server(request, tmp_path_factory):
     server = build_server(request.param, tmp_path_factory.mktemp("mysql"))
     server.start()

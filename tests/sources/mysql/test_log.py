@@ -54,6 +54,7 @@ def test_large_transaction_is_split_into_batches_without_a_checkpoint(database, 
         "ALTER TABLE items ADD added text COMMENT 'é, DROP amount'",
         "ALTER TABLE items ADD COLUMN added int DEFAULT 5 FIRST, ADD `b` int AFTER id, DROP unread",
         "ALTER TABLE items ADD INDEX (amount), ALTER amount SET DEFAULT 4, ALGORITHM = COPY",
+        "ALTER TABLE items ADD moved int; ALTER TABLE items DROP moved, ADD moved int AFTER id",
         "CREATE INDEX by_amount ON items (amount); DROP INDEX by_amount ON items",
         "CREATE TABLE copied AS SELECT * FROM items; ALTER TABLE copied ADD FOREIGN KEY (id) REFERENCES "
         "items (id)",
@@ -98,6 +99,8 @@ def test_other_change_is_a_gap_in_its_table_only(database, replica, statement):
 
 
 def test_rows_that_were_logged_and_rolled_back_are_a_gap(database, replica):
+    if database.server.version == "9":
+        pytest.skip("its default GTIDs forbid such a transaction")
     database.execute("CREATE TABLE plain (id int) ENGINE MyISAM", "BEGIN", "UPDATE items SET amount = 9")
     database.execute(
         "SAVEPOINT a", "DELETE FROM items", "INSERT INTO plain VALUES (1)", "ROLLBACK TO a", "COMMIT"
@@ -242,7 +245,9 @@ def test_reset_log_that_has_grown_as_long_is_a_gap(database):
         ):
             database.execute(f"KILL {process_id}")
         time.sleep(0.2)
-        database.execute("RESET MASTER" if database.is_mariadb else "RESET BINARY LOGS AND GTIDS")
+        database.execute(
+            "RESET MASTER" if database.server.version in (None, "8.0") else "RESET BINARY LOGS AND GTIDS"
+        )
         return f"INSERT INTO items VALUES ({key})"
 
     database.execute("CREATE TABLE items (id int PRIMARY KEY)")
@@ -284,6 +289,8 @@ def test_chunks_cover_each_key_once(database, key, values):
 
 
 def test_cascade_that_is_added_later_stops_its_table(database, replica):
+    if database.server.version == "9":
+        pytest.skip("it logs cascades")
     database.execute("ALTER TABLE others ADD FOREIGN KEY (id) REFERENCES items (id) ON DELETE CASCADE")
     assert "ON DELETE CASCADE" in read_events(replica)[1]["others"]
     with pytest.raises(ConfigError, match="ON DELETE CASCADE"):

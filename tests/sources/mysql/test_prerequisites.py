@@ -96,5 +96,10 @@ def test_newest_mysql_logs_cascades(tmp_path):
             replica.backfill()
             database.execute("DELETE FROM parents WHERE id = 1", "UPDATE parents SET id = 3")
             database.assert_matches(replica)
+            server.stop()
+            server.settings["innodb_native_foreign_keys"] = "ON"
+            server.start()
+            replica.reopen()
+            assert "CASCADE" in read_events(replica)[1]["items"]
     with pytest.raises(TransientError):
         check_source(database.source)

@@ -74,6 +74,7 @@ GENERATORS = {
     },
     "float": lambda rng: struct.unpack("f", struct.pack("f", rng.random() * 10 ** rng.randint(-30, 30)))[0],
     "double": generate_double,
+    "double(12,3)": lambda rng: rng.randrange(10**9) / 8,
     "date": lambda rng: generate_datetime(0)(rng).date(),
     **{f"datetime({scale})": generate_datetime(scale) for scale in (0, 1, 3, 6)},
     **{f"timestamp({scale}) NULL": generate_datetime(scale, 1970, 2037) for scale in (0, 2, 4, 5)},
@@ -167,8 +168,8 @@ def test_checksums_of_equal_rows_fetch_nothing(database):
 
 
 def test_kernel_agrees_with_the_binlog_library(tmp_path):
-    # The library has other conventions for the rest, such as text for a bit and no padding for a binary.
-    prefixes = (*INTEGER_BITS, "decimal", "float", "double", "date", "varchar(6", "char", "text", "blob")
+    # The library has other conventions for the rest, such as text for a bit or an empty blob.
+    prefixes = (*INTEGER_BITS, "decimal", "float", "double", "date", "varchar(6", "char", "text")
     generators = {name: item for name, item in GENERATORS.items() if name.startswith(prefixes)}
     with build_server("8.4", tmp_path, {"binlog_row_metadata": "FULL"}) as server:
         _, replica = insert_random_rows(Database(server), generators, 300)

@@ -3,6 +3,7 @@
 import functools
 import io
 import re
+import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -179,6 +180,7 @@ class Catalog:
             exceptions.ResolveError,
             ValueError,
             EOFError,
+            zlib.error,
         ) as error:
             raise DataError(
                 f"{label} has a file that cannot be decoded: {self._format_error(error)}"

@@ -90,7 +90,10 @@ class TableLog:
             self.reader.source = source  # It may have newer credentials.
 
     def _advance_cursor(self, source: CatalogTable) -> Iterator[Changes]:
-        self.reader = reader = create_reader(source, self.table)
+        if not (self.reader and _describe_schemas(self.reader.source) == _describe_schemas(source)):
+            self.reader = create_reader(source, self.table)
+        reader = self.reader  # It keeps the delete files that it has read.
+        reader.source = source
         snapshot, table, old = source.metadata.current_snapshot(), self.table, self.cursor
         identities = {name: reader.columns[name].identity for name in table.value_names}
         cursor = TableCursor(
@@ -125,6 +128,12 @@ class TableLog:
         if gap_cause or not old:
             check_all_keys(keys, table)
         self.cursor, self.files, self.gap_cause = cursor, files, gap_cause or ""
+
+
+def _describe_schemas(source: CatalogTable) -> tuple[object, ...]:
+    metadata = source.metadata
+    schemas = [schema.model_dump_json() for schema in (metadata.schema(), *metadata.schemas)]
+    return metadata.table_uuid, metadata.name_mapping(), schemas
 
 
 def _find_discontinuity(label: str, old: TableCursor, new: TableCursor) -> str:

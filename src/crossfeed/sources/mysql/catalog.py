@@ -10,7 +10,6 @@ from crossfeed.model.errors import ConfigError
 from crossfeed.model.names import match_name
 from crossfeed.model.schema import Column, TableDescription, TableSchema
 from crossfeed.sources.mysql.connection import Connection, Context, quote_name, quote_text
-from crossfeed.sources.mysql.server import Settings
 from crossfeed.sources.mysql.values.types import ColumnType, UnsupportedTypeError, resolve_type
 
 _NAME = r"`(?:[^`]|``)*`"
@@ -22,7 +21,7 @@ _HIDDEN_COLUMN_PATTERN = re.compile(r"\n  (?:\w+ )?KEY .*(?:[(,]\(| USING HASH)"
 
 
 class Cascade(msgspec.Struct, frozen=True, array_like=True):
-    """An action of a foreign key that changes `column_names` with no event in the log."""
+    """An action of a foreign key that changes `column_names`."""
 
     constraint_name: str
     action: str
@@ -35,6 +34,7 @@ class TableLayout(msgspec.Struct, frozen=True):
     Attributes:
         columns: All columns, in the order of a row event. The value of an unreadable one is the reason.
         has_hidden_columns: Whether an index may have added columns, which follow all others in an event.
+        logs_cascades: Whether the server logged the rows of `cascades`.
     """
 
     columns: dict[str, ColumnType | str]
@@ -42,6 +42,7 @@ class TableLayout(msgspec.Struct, frozen=True):
     key_index_name: str
     cascades: tuple[Cascade, ...] = ()
     has_hidden_columns: bool = False
+    logs_cascades: bool = False
 
     def get_type(self, name: str) -> ColumnType:
         column_type = self.columns[name]
@@ -80,7 +81,7 @@ def lock_definition(connection: Connection, table_name: str) -> Iterator[None]:
     connection.query("COMMIT")
 
 
-def fetch_layout(connection: Connection, table_name: str, settings: Settings) -> TableLayout:
+def fetch_layout(connection: Connection, table_name: str, logs_cascades: bool) -> TableLayout:
     """Raises `ConfigError` for a table that cannot be captured with any of its columns."""
     label, quoted_name = f"{connection.context.label}: table {table_name!r}", quote_name(table_name)
     # `information_schema` hides foreign keys from a user who has only the privilege SELECT.
@@ -109,9 +110,9 @@ def fetch_layout(connection: Connection, table_name: str, settings: Settings) ->
     for name in primary_key:
         if isinstance(reason := columns.get(name, "it is hidden"), str):
             raise ConfigError(f"{label}: key column {name!r} cannot be read: {reason}", "Change its type.")
-    cascades = () if settings.logs_cascades else tuple(_list_cascades(statement))
+    cascades = tuple(_list_cascades(statement))
     has_hidden_columns = bool(_HIDDEN_COLUMN_PATTERN.search(statement))
-    return TableLayout(columns, primary_key, key_index_name, cascades, has_hidden_columns)
+    return TableLayout(columns, primary_key, key_index_name, cascades, has_hidden_columns, logs_cascades)
 
 
 def check_layout(context: Context, layout: TableLayout, table: TableSchema) -> None:
@@ -126,7 +127,7 @@ def check_layout(context: Context, layout: TableLayout, table: TableSchema) -> N
             raise ConfigError(f"{label}: column {column.name!r} cannot be read: {actual}", hint)
         if column != _build_column(context, column.name, actual):
             raise ConfigError(f"{label}: column {column.name!r} has changed its type or its collation")
-    for cascade in layout.cascades:
+    for cascade in () if layout.logs_cascades else layout.cascades:
         if cascade.action == "ON DELETE CASCADE" or {*cascade.column_names} & {*table.value_names}:
             raise ConfigError(
                 f"{label} has the foreign key {cascade.constraint_name!r} with {cascade.action}, whose "

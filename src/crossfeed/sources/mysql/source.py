@@ -36,7 +36,7 @@ class MySqlSource(Source[MySqlConfig]):
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
         with self._connect() as connection:
             name = catalog.find_table_name(connection, name_parts)
-            layout = catalog.fetch_layout(connection, name, server.fetch_settings(connection))
+            layout = catalog.fetch_layout(connection, name, server.fetch_settings(connection).logs_cascades)
             return catalog.describe_table(connection, name, layout)
 
     def fetch_identity(
@@ -64,7 +64,7 @@ class MySqlSource(Source[MySqlConfig]):
             for table in tables:
                 with problems.collect():
                     with catalog.lock_definition(connection, table.name):
-                        layout = catalog.fetch_layout(connection, table.name, settings)
+                        layout = catalog.fetch_layout(connection, table.name, settings.logs_cascades)
                     catalog.check_layout(self.context, layout, table)
             connection.query("COMMIT")
             with problems.collect():

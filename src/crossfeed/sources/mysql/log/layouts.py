@@ -68,6 +68,12 @@ class LayoutLoader:
                 self._settings_problem, self._readings = str(error), {}
                 for name in self._log.tables:
                     self._log.remove_layout(name, self._settings_problem)
+        for name, layout in list(self._log.layouts.items()):
+            if layout.cascades and layout.logs_cascades and not self._settings.logs_cascades:
+                label = self._pool.context.label
+                self._log.remove_layout(
+                    name, f"{label} no longer logs the foreign key actions of table {name!r}"
+                )
         self._settings_checked_at = time.monotonic()
 
     def _read_layout(self, name: str) -> None:
@@ -75,7 +81,7 @@ class LayoutLoader:
             return
         try:
             with self._pool.acquire() as connection, lock_definition(connection, name):
-                layout = fetch_layout(connection, name, self._settings)
+                layout = fetch_layout(connection, name, self._settings.logs_cascades)
                 check_layout(self._pool.context, layout, self._log.tables[name])
                 self._readings[name] = (fetch_head(connection).offset, layout)
         except (ConfigError, TableLockedError) as error:

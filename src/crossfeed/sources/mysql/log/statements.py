@@ -98,7 +98,7 @@ def find_effect(statement: Statement, database: str, name: str, layout: TableLay
         return effect
     names = {(first.lower(), second.lower()) for first, second in _list_names(tokens, statement.database)}
     is_named = (database.lower(), name.lower()) in names or (
-        is_about_database and _may_mention(text, database)
+        is_about_database and database.lower() in {item for _, item in names}
     )
     return Effect.REDEFINED if is_named else layout
 
@@ -143,7 +143,11 @@ def _follow_statement(
 ) -> TableLayout | Effect | None:
     """Return None for a statement that is not in the list."""
     text = " ".join(tokens).upper()
-    if re.match(r"CREATE (TABLE|((UNIQUE|FULLTEXT|SPATIAL) )?INDEX) ", text):
+    if re.match(r"CREATE (TABLE|((FULLTEXT|SPATIAL) )?INDEX) ", text):
+        return layout
+    if layout.key_index_name != "PRIMARY" and "UNIQUE" in text:  # Another index may become the key.
+        return None
+    if text.startswith("CREATE UNIQUE INDEX "):
         return layout
     match = re.match(r"(TRUNCATE( TABLE)?|ALTER TABLE|DROP INDEX \S+ ON) ", text)
     if not match:

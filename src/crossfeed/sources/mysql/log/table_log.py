@@ -133,7 +133,7 @@ class TableLog:
                 self.add_gap(effect.value, [name])
             elif isinstance(effect, Effect):
                 self.remove_layout(name, self._describe_cause(name, effect.value))
-            elif effect != layout:
+            elif effect is not layout:  # Equality would ignore the order of the columns.
                 self._edit_layout(name, effect)
 
     def commit_group(self) -> None:

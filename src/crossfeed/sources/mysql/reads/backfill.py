@@ -17,7 +17,6 @@ from crossfeed.sources.mysql.catalog import (
     lock_definition,
 )
 from crossfeed.sources.mysql.connection import SCAN_TIMEOUT_SECONDS, Connection, ConnectionPool, quote_name
-from crossfeed.sources.mysql.server import Settings
 from crossfeed.sources.mysql.values.types import ColumnType, FieldType
 from crossfeed.sources.reads import limit_chunk_row_count
 
@@ -33,7 +32,7 @@ def open_table(pool: ConnectionPool, table: TableSchema) -> Iterator[tuple[Conne
     """Lend a connection on which the table keeps the layout. The log decides whether it can be captured."""
     try:
         with pool.acquire() as connection, lock_definition(connection, table.name):
-            layout = fetch_layout(connection, table.name, Settings(innodb_native_foreign_keys="OFF"))
+            layout = fetch_layout(connection, table.name, logs_cascades=True)
             check_layout(pool.context, layout, table)
             yield connection, layout
     except ConfigError as error:
