@@ -1,5 +1,7 @@
 # The serving store
 
+> Superseded in part by [reader processes](reader-processes.md) and [fast restarts](fast-restart.md).
+
 ## Problem
 
 Gateways and query nodes kept a view's rows in DuckDB tables, in which a delete is a scan. Everything else in the old

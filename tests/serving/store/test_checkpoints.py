@@ -105,9 +105,13 @@ def test_node_with_an_empty_disk_starts_from_the_copy_that_is_not_past_its_recor
     table.check_rows()
 
 
-def test_copy_that_lacks_a_file_is_not_used(table, tmp_path):
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_copy_with_a_bad_file_is_not_used(table, tmp_path, is_missing):
     open_copied_checkpoint(tmp_path, "first").save_version(build_record(1), table.version)
-    min((tmp_path / "bucket" / "serving").glob("*/*/[0-9]*")).unlink()
+    path = min((tmp_path / "bucket" / "serving").glob("*/*/*"), key=lambda path: "description" in path.name)
+    path.write_bytes(path.read_bytes()[:-1])
+    if is_missing:
+        path.unlink()
     (checkpoint := open_copied_checkpoint(tmp_path, "second")).download_copy(build_record(1))
     assert (checkpoint.read_version(), checkpoint.sequence) == (None, None)
 

@@ -193,6 +193,36 @@ def test_version_of_several_layers_is_applied_wholly_or_not_at_all(gateway, stor
     follow(gateway, storage, True, scenario)
 
 
+def test_copy_in_the_bucket_starts_a_node_but_is_never_served_as_it_is(gateway, storage, monkeypatch):
+    def start_follower():
+        record = read_view_snapshot(storage.metadata).records[1]
+        follower = build_follower.BuildFollower(gateway.database, storage.objects, record, True)
+        assert any(follower.update_hidden_table() for _ in range(3))
+        follower.expose_hidden_table()
+        return follower
+
+    monkeypatch.setattr(checkpoints, "_MIN_ROW_COUNT", 1)
+    gateway.database.copies_checkpoints, writer = True, Writer(storage, "a", 1)
+    writer.commit_values("[1]")
+    (uploader := start_follower()).update_served_table()
+    uploader.checkpoint._thread.join()
+    writer.commit_values("[2]")
+    restarted = start_follower()
+    writer.commit_values("[3]")
+    restarted.receive_record(read_view_snapshot(storage.metadata).records[1])
+    with monkeypatch.context() as patch:
+        patch.setattr(build_follower.TableReplica, "is_reload_faster", lambda *_: True)
+        patch.setattr(checkpoints, "_MIN_ROW_COUNT", 2)
+        restarted.update_served_table()
+    assert fetch_rows(gateway, "a") == [([3],)]
+
+    assert not list(gateway.database.checkpoint_directory.glob("*/*"))
+    storage.objects.delete([f"{get_view_key(1)}/0-0"])  # Without its first layer the view cannot be loaded.
+    writer.commit_values("[4]")
+    start_follower()
+    assert fetch_rows(gateway, "a") == [([4],)]
+
+
 @pytest.mark.parametrize("is_damaged", [False, True])
 def test_restarted_node_continues_from_its_checkpoint_unless_that_is_damaged(
     gateway, storage, monkeypatch, is_damaged

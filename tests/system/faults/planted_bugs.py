@@ -83,7 +83,7 @@ def plant_stale_gateway():
     update_table = BuildFollower.update_served_table
 
     async def skip_confirmation(self, metadata, scope):
-        return lambda views: views
+        return dict  # It withholds no view, and can be sent to a reader.
 
     def update_table_slowly(self):
         result = update_table(self)

@@ -21,7 +21,7 @@ import pyarrow as pa
 
 from crossfeed.columnar.arrays import get_array, view_buffer
 from crossfeed.columnar.checksum import compute_checksum
-from crossfeed.model.errors import LocalDiskError, report_corruption
+from crossfeed.model.errors import CacheCorruptionError, LocalDiskError, report_corruption
 from crossfeed.serving.store.shared_memory import allocate_shared, share_array
 from crossfeed.serving.store.sharing import UsageCounter, call_owner, republish
 from crossfeed.storage.encoding import deserialize_table, serialize_table
@@ -119,6 +119,12 @@ class BufferFile(NamedTuple):
     name: str
     checksum: int
     size: int
+
+    def check_contents(self, data: bytes) -> bytes:
+        """Return `data`, or raise CacheCorruptionError."""
+        if _compute_checksum(pa.py_buffer(data)) != self.checksum:
+            raise CacheCorruptionError(f"the saved file {self.name} is corrupt")
+        return data
 
 
 class Buffer(UsageCounter):

@@ -74,6 +74,8 @@ class BuildFollower(BuildReports):
                 with record_span("load rows"):
                     is_caught_up = self._replica.advance_to(record) <= _MAX_CAUGHT_UP_BYTES
             else:
+                # Only here, since a copy may be older than what readers have seen, and must first catch up.
+                self.checkpoint.download_copy(record)
                 self._load_table(record)
         except CrossfeedError as error:
             self._handle_error(error)

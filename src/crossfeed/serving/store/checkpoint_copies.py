@@ -6,12 +6,13 @@ copy from which a second uploader has deleted a file costs its reader a load fro
 """
 
 import secrets
-from collections.abc import Collection, Container
+from collections.abc import Collection, Container, Mapping
 from pathlib import Path
 
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import PartitionRange
+from crossfeed.serving.store.buffers import BufferFile
 from crossfeed.storage.object_store import ObjectStore
 
 _PREFIX = "serving"
@@ -46,19 +47,24 @@ class CheckpointCopy:
         name = max((name for name in _select_descriptions(self._list_names()) if name < limit), default=None)
         return name and f"{self._directory}/{name}"
 
-    def download_files(self, names: Collection[str], directory: Path) -> None:
+    def download_files(self, files: Mapping[str, BufferFile], directory: Path) -> None:
         def download_file(name: str) -> None:
-            (directory / name).write_bytes(self.objects.get(f"{self._directory}/{name}"))
+            data = self.objects.get(f"{self._directory}/{name}")
+            (directory / name).write_bytes(files[name].check_contents(data))
 
-        list(map_in_threads(download_file, names, _DOWNLOAD_THREAD_COUNT, len(names)))
+        list(map_in_threads(download_file, files, _DOWNLOAD_THREAD_COUNT, len(files)))
 
-    def upload_files(self, sequence: int, description: bytes, names: set[str], directory: Path) -> None:
+    def upload_files(
+        self, sequence: int, description: bytes, files: Mapping[str, BufferFile], directory: Path
+    ) -> None:
         """Do nothing while another node uploads. The previous copy stays, since a node may be reading it."""
 
         def upload_file(name: str) -> None:
             if self.is_canceled:
                 raise TransientError("the checkpoint is being removed")
-            self.objects.put(f"{self._directory}/{name}", (directory / name).read_bytes())
+            self.objects.put(
+                f"{self._directory}/{name}", files[name].check_contents((directory / name).read_bytes())
+            )
 
         stored_names = self._list_names()
         latest = max(_select_descriptions(stored_names), default="")
@@ -67,11 +73,15 @@ class CheckpointCopy:
         if latest and not latest.endswith(self._node_id) and self._unchanged_count < _MAX_UNCHANGED_COUNT:
             self._uploaded_names = set()
             return
-        list(map_in_threads(upload_file, names - stored_names, _UPLOAD_THREAD_COUNT, _UPLOAD_THREAD_COUNT))
+        list(
+            map_in_threads(
+                upload_file, files.keys() - stored_names, _UPLOAD_THREAD_COUNT, _UPLOAD_THREAD_COUNT
+            )
+        )
         description_name = f"{_DESCRIPTION_PREFIX}{sequence:020}-{self._node_id}"
         if description_name not in stored_names:
             self.objects.put(f"{self._directory}/{description_name}", description)
-        kept_names, self._uploaded_names = self._uploaded_names, {*names, description_name}
+        kept_names, self._uploaded_names = self._uploaded_names, {*files, description_name}
         self._delete_names(stored_names - kept_names - self._uploaded_names)
 
     def delete_own_files(self) -> None:

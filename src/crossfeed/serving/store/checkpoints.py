@@ -68,9 +68,9 @@ class SavedVersion(msgspec.Struct):
     page_table: bytes
     pages: bytes
 
-    def list_file_names(self) -> set[str]:
+    def get_files(self) -> dict[str, BufferFile]:
         chunks = (chunk for segment in self.segments for chunk in segment.chunks)
-        return {file.name for chunk in chunks for file in (chunk.file, chunk.index_file) if file}
+        return {file.name: file for chunk in chunks for file in (chunk.file, chunk.index_file) if file}
 
 
 def get_checkpoint_name(build: int, partitions: PartitionRange) -> str:
@@ -165,13 +165,13 @@ class StoreCheckpoint:
         slot_keys = [list(map(_encode_array, item.slot_keys)) for item in version.dimensions]
         saved = SavedVersion(record, segments, dictionaries, slot_keys, page_table.tobytes(), pages.tobytes())
         self._write_description(description := encode_header(saved))
-        self._saved_names = {_DESCRIPTION_NAME, *(names := saved.list_file_names())}
+        self._saved_names = {_DESCRIPTION_NAME, *(files := saved.get_files())}
         for path in self._directory.iterdir():
             if path.name not in self._saved_names:
                 path.unlink()
         if self._copy:
             try:
-                self._copy.upload_files(record.manifest.sequence, description, names, self._directory)
+                self._copy.upload_files(record.manifest.sequence, description, files, self._directory)
             except TransientError as error:
                 _logger.warning("cannot copy view %r to the object store: %s", record.name, error)
         self.sequence = record.manifest.sequence  # Until now, the previous copy has needed its later layers.
@@ -186,7 +186,7 @@ class StoreCheckpoint:
                 saved, _ = read_header(self._copy.objects, name, SavedVersion)
                 self.sequence = saved.record.manifest.sequence
                 self._directory.mkdir(parents=True, exist_ok=True)
-                self._copy.download_files(saved.list_file_names(), self._directory)
+                self._copy.download_files(saved.get_files(), self._directory)
                 self._write_description(encode_header(saved))
                 _logger.info("fetched the saved rows of view %r from the object store", record.name)
         except (OSError, CrossfeedError, msgspec.DecodeError) as error:

@@ -53,7 +53,6 @@ class TableReplica:
         checkpoint: StoreCheckpoint,
     ) -> None:
         """Load all rows of `record`, or else start from the earlier record of `checkpoint`."""
-        checkpoint.download_copy(record)
         saved = checkpoint.read_version()
         record = saved.record if saved else record
         view = record.stored_view

@@ -178,14 +178,30 @@ class FaultInjector:
                 host.launch()
 
 
+def _list_forks(process_id: int) -> list[int]:
+    """Return a serving node's fork server and readers. `psutil` would read a file of every process."""
+    fork_ids = []
+    with contextlib.suppress(OSError):
+        for child_id in map(int, Path(f"/proc/{process_id}/task/{process_id}/children").read_text().split()):
+            if Path(f"/proc/{child_id}/comm").read_text().startswith("crossfeed-"):
+                fork_ids += (child_id, *_list_forks(child_id))
+    return fork_ids
+
+
 @contextlib.contextmanager
 def _pause_host(host: Server) -> Iterator[None]:
-    process = psutil.Process(host.pid)
-    process.send_signal(signal.SIGSTOP)
+    def send_signal(number: int) -> None:
+        process.send_signal(number)
+        for fork_id in fork_ids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(fork_id, number)
+
+    process, fork_ids = psutil.Process(host.pid), _list_forks(host.pid)
+    send_signal(signal.SIGSTOP)
     try:
         yield
     finally:
-        process.send_signal(signal.SIGCONT)
+        send_signal(signal.SIGCONT)
 
 
 @contextlib.contextmanager
