@@ -180,7 +180,7 @@ class FaultInjector:
 
 def _list_forks(process_id: int) -> list[int]:
     """Return a serving node's fork server and readers. `psutil` would read a file of every process."""
-    fork_ids = []
+    fork_ids: list[int] = []
     with contextlib.suppress(OSError):
         for child_id in map(int, Path(f"/proc/{process_id}/task/{process_id}/children").read_text().split()):
             if Path(f"/proc/{child_id}/comm").read_text().startswith("crossfeed-"):
