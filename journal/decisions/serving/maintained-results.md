@@ -92,3 +92,10 @@ The target of a tenth of ClickHouse's CPU is missed, and 100M rows were not meas
 3. A result of many groups should be decoded only for its top groups.
 
 The rollups' own gain was not measured apart. `--disable uses_rollups` does that.
+
+The dashboards mix took 75 ms over its first 2,500 queries at 40M rows, builds included. Scans without a result were 28 ms of that, of which 16 sorted
+values for distinct counts. It has no figure from before at that size, and the rich mix has none from after.
+
+Before maintained results, with reader processes, the whole pipeline ran `crossfeed benchmark --mix dashboards` with 40M orders three times on an idle 32-core machine.
+The median query took 0.12 to 0.26 s, p99 was 2.8 to 7.2 s, and the gateway used 520 to 640 ms of CPU for each query. Those orders span 46 days, so nearly every query reads all of them.
+That run has not been repeated since.
