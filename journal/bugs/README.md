@@ -159,6 +159,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 ## planner
 
 - [An aggregate of an outer column was computed in the subquery](planner/aggregate-of-outer-columns.md)
+- [An as-of subquery trusted any cast to keep the order, and moments overflowed](planner/as-of-casts-and-large-moments.md)
 - [A cast to a bare `numeric` or `float` lost digits in a view](planner/bare-numeric-and-float-casts.md)
 - [ROW-2: branches were cast twice](planner/branch-types.md)
 - [A choice among `char(n)` values had one length](planner/char-padding.md)
@@ -353,6 +354,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 
 - [ROW-11 and LIMIT-5: objects and metadata were assumed to belong together](storage/absent-storage-directory.md)
 - [A backup that lacked only the last commits took readers back](storage/backup-of-the-last-commits.md) *(superseded in part)*
+- [A waiting two-phase commit stopped more than the commit](storage/commits-that-wait-for-a-store.md)
 - [A deleted directory of the local object store stopped views until a restart](storage/deleted-object-directory.md)
 - [A denied compaction of etcd was not reported](storage/denied-etcd-compaction.md)
 - [An empty metadata file started a second pipeline](storage/empty-metadata-file.md)
@@ -453,6 +455,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ROW-37: a ClickHouse poll joined states that never coexisted](warehouses/clickhouse-tables-read-in-turn.md)
 - [A ClickHouse profile with `read_overflow_mode = 'break'` gave a wrong view](warehouses/clickhouse-truncated-scan.md)
 - [A copied ClickHouse join started at an unaligned poll](warehouses/copied-join-starts-at-an-unaligned-poll.md)
+- [A stored decimal that did not fit its Delta column became another number](warehouses/decimal-rescale-wrapped.md)
 - [ROW-38: two assumptions of the Delta reader](warehouses/delta-assumptions.md)
 - [A timestamp beyond the year 9999 in a Delta checkpoint ended capture at every start](warehouses/delta-checkpoint-extreme-statistics.md)
 - [An edit to another Delta table lowers a view's position](warehouses/delta-edit-lowers-the-position.md) *(superseded)*

@@ -94,6 +94,7 @@ Each has the problem, the options, their figures and the choice.
 ## serving
 
 - [Compiled scans, tried and removed](serving/compiled-scans.md)
+- [Starting a large node without waiting for its index](serving/fast-restart.md)
 - [Function templates](serving/function-templates.md)
 - [Applying versions in the gateway](serving/gateway-apply.md) *(superseded)*
 - [The gateway's protocol layer](serving/gateway-protocol.md) *(superseded in part)*
@@ -103,10 +104,11 @@ Each has the problem, the options, their figures and the choice.
 - [A PostgreSQL without rows in each gateway](serving/private-postgres.md)
 - [A query's fixed cost, and heavy users](serving/query-overhead.md)
 - [Translating PostgreSQL's queries for DuckDB](serving/query-translation.md)
+- [One writer process and many readers](serving/reader-processes.md)
 - [The scan kernel](serving/scan-kernel.md)
 - [Planning a query's scans](serving/scan-planning.md)
 - [Prototypes for cheaper serving](serving/serving-prototypes.md)
-- [The serving store](serving/serving-store.md)
+- [The serving store](serving/serving-store.md) *(superseded in part)*
 - [Sharded serving](serving/sharded-serving.md) *(superseded in part)*
 - [Planning on the typed tree](serving/typed-plan.md)
 

@@ -90,11 +90,10 @@ class RepeatedErrorLog:
         self._prefix = prefix
         self.message: str | None = None
 
-    def set_error(self, message: str | None) -> None:
+    def set_error(self, message: str | None, is_expected: bool = False) -> None:
         if message != self.message:
-            _logger.log(
-                logging.ERROR if message else logging.INFO, "%s: %s", self._prefix, message or "recovered"
-            )
+            level = logging.ERROR if message and not is_expected else logging.INFO
+            _logger.log(level, "%s: %s", self._prefix, message or "recovered")
         self.message = message
 
 

@@ -20,7 +20,7 @@ from crossfeed.cluster.coordinator.builds.initial_copies import OriginState, cop
 from crossfeed.cluster.coordinator.builds.lost_objects import LostObjectDetector
 from crossfeed.cluster.coordinator.builds.mirror_set import MirrorSet
 from crossfeed.cluster.coordinator.builds.registry import Builds
-from crossfeed.cluster.coordinator.builds.reports import GroupReporter
+from crossfeed.cluster.coordinator.builds.reports import LOADING_WORKERS_CAUSE, NO_WORKER_CAUSE, GroupReporter
 from crossfeed.cluster.coordinator.commits.group_store import GroupStore
 from crossfeed.cluster.coordinator.nodes.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.steps.attempts import VersionChain
@@ -239,8 +239,8 @@ class GroupMaintainer:
             return False
         if runners is None:
             # After a failed step the replicas roll back, which must not hide why it failed.
-            cause = self._state.failure or "workers are loading the view"
-            cause = cause if self._membership.workers else "no worker is running"
+            cause = self._state.failure or LOADING_WORKERS_CAUSE
+            cause = cause if self._membership.workers else NO_WORKER_CAUSE
             self._state = self._state.record_delay(str(self._replicas.error or cause), now)
             return False
         planned = await self._plan_version(inputs, len(runners), hot_key_conflicts)

@@ -11,6 +11,9 @@ from crossfeed.cluster.transport.messages import ViewReport
 from crossfeed.storage.group_record import GroupRecord
 from crossfeed.storage.records import ViewDefinition
 
+NO_WORKER_CAUSE = "no worker is running"
+LOADING_WORKERS_CAUSE = "workers are loading the view"
+
 
 class GroupReporter:
     """Publishes a report of each view, and logs each change of its error."""
@@ -43,7 +46,9 @@ class GroupReporter:
     ) -> ViewReport:
         record = group.describe_build(view)
         error = error or record.stale_cause or record.errors.describe_blocking()
-        self._logs[view.build].set_error(error)
+        # At the first start, workers connect only after they have compiled their kernels.
+        is_starting = record.version is None and error in (NO_WORKER_CAUSE, LOADING_WORKERS_CAUSE)
+        self._logs[view.build].set_error(error, is_expected=is_starting)
         causes = [error, self._builds.metadata_error, describe_repair(record.latest)]
         causes.append(None if record.version is None else plan_error)
         for successor in self._builds.list_successors(view) if view.is_frozen or plan_error else ():
