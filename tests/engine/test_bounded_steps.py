@@ -15,6 +15,7 @@ from crossfeed.model.partitions import ALL_PARTITIONS
 from crossfeed.planner.stability import ExpressionAnalyzer
 from tests.engine import local_cluster
 from tests.engine.joins.test_join_enumeration import build_sql, check_view
+from tests.engine.literal_tables import LiteralTables, count_view_rows
 from tests.engine.operators.test_operators import SEED_COUNT, check_through_faults, generate_views
 from tests.engine.random_view import RandomView
 from tests.planner.catalog import build_table, plan_sql
@@ -39,6 +40,26 @@ def test_chain_of_joins_is_exact_in_batches(seed, stability, monkeypatch):
     random = Random(f"chain {seed}")
     monkeypatch.setattr(local_cluster, "DEFAULT_STEP_MEMORY_BYTES", 12_000)
     check_view(build_sql(random.choices(["JOIN", "LEFT JOIN"], k=3), random), [1000] * 5, random)
+
+
+@pytest.mark.parametrize("join", ["JOIN", "LEFT JOIN"])
+@pytest.mark.parametrize("items", ["a.id, a.v + b.v + c.v AS v", "b.v AS b, c.v AS c, sum(a.v) AS total"])
+def test_updates_that_keep_their_join_keys_are_exact_in_batches(join, items, stability):
+    columns, rows = "id BIGINT; k BIGINT; v BIGINT", "SELECT range, range % {}, range FROM range({})"
+    tables = LiteralTables(
+        a=(columns, 1000, rows.format(4, 200)),
+        b=(columns, 9, rows.format(3, 5)),
+        c=(columns, 9, rows.format(2, 3)),
+    )
+    sql = f"SELECT {items} FROM db.a {join} db.b ON b.k = a.k {join} db.c ON c.k = b.k"
+    sql += " GROUP BY ALL" * ("sum" in items)
+    cluster = tables.load_view(sql, worker_count=2)
+    cluster.memory_limit = 4000
+    for names in ("b", "c", "bc", "abc"):
+        for name in names:
+            tables.database.execute(f"UPDATE db.{name} SET v = v + 1 WHERE id % 3 < 2")
+        tables.upsert_tables(cluster, *names)
+        assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
 
 
 @pytest.mark.parametrize(

@@ -394,7 +394,7 @@ class HashIndex:
     ) -> Generator[tuple[Indexes, Indexes], None, int]:
         """Return the number of hashes that were probed before too many slots were skipped."""
         start = 0
-        while (matches := self._collect_matches(hashes[start:], search)) is not None:
+        while (matches := self._collect_matches(hashes[start:], search, 2 * len(hashes))) is not None:
             rows, slots = matches
             rows += start
             if len(rows) <= search.max_pair_count:
@@ -410,23 +410,23 @@ class HashIndex:
         return start
 
     def _iterate_slot_ranges(self, hashes: Hashes, search: _Search) -> Iterator[Indexes]:
-        """Yield all slots of one hash, by bisecting the range of slots until each part fits in a batch."""
-        search, ranges = search._replace(max_skipped_count=_UNLIMITED), [(0, len(search.states))]
-        while ranges:
-            first_slot, end_slot = ranges.pop()
-            matches = self._collect_matches(hashes, search, first_slot, end_slot)
+        """Yield all slots of one hash, by ranges of slots whose width adapts to the density of matches."""
+        search, max_count = search._replace(max_skipped_count=_UNLIMITED), search.max_pair_count
+        first_slot, width = 0, max_count
+        while first_slot < len(search.states):
+            end_slot = min(first_slot + width, len(search.states))
+            matches = self._collect_matches(hashes, search, max_count + 1, first_slot, end_slot)
             assert matches is not None
-            if len(matches[1]) <= search.max_pair_count:
-                yield matches[1]
-            else:
-                middle = (first_slot + end_slot) // 2
-                ranges += [(middle, end_slot), (first_slot, middle)]
+            if (count := len(matches[1])) > max_count:
+                width = max((end_slot - first_slot) // 2, max_count)
+                continue
+            yield matches[1]
+            first_slot, width = end_slot, max(width * max_count * 7 // max(8 * count, max_count), max_count)
 
     def _collect_matches(
-        self, hashes: Hashes, search: _Search, first_slot: int = 0, end_slot: int = _LOW_HALF
+        self, hashes: Hashes, search: _Search, capacity: int, first_slot: int = 0, end_slot: int = _LOW_HALF
     ) -> tuple[Indexes, Indexes] | None:
         """Return up to `search.max_pair_count + 1` matches, or None after skipping too many slots."""
-        capacity = 2 * len(hashes)
         while True:
             matches = np.empty((2, capacity), np.int64)
             total = _collect_slots(

@@ -36,6 +36,7 @@ Each join maps batches of tuples to batches of tuples, so memory does not follow
 A tuple whose left key is an error is padded, even by an inner join, and so carries the error on.
 """
 
+import itertools
 import math
 from collections.abc import Hashable, Iterator, MutableMapping
 from typing import NamedTuple
@@ -101,6 +102,9 @@ class DeltaJoin:
 
     Stages that start with the same joins find those tuples once, in `shared_searches`. They must all see the
     relations' own deltas, without a fill or copies. Only a result that is one batch is shared.
+
+    If the caller `alternates` between deleted and added batches, both use one search for the left tuples of
+    an input whose rows were only updated.
     """
 
     def __init__(
@@ -111,7 +115,10 @@ class DeltaJoin:
         driver: DriverDelta | None = None,
         batch_row_count: int = BATCH_ROW_COUNT,
         shared_searches: MutableMapping[Hashable, Tuples] | None = None,
+        alternates: bool = False,
     ) -> None:
+        self._alternates = alternates
+        self._left_batches: dict[int, tuple[Iterator[_Matches], ...]] = {}
         self._driver = driver or DriverDelta.from_relation(reader.relations[0])
         self._batch_row_count = batch_row_count
         self._shared_searches = {} if shared_searches is None else shared_searches
@@ -162,6 +169,9 @@ class DeltaJoin:
                 )
         relation, join = self._relations[right], self._joins[right]
         own, opposite = (relation.added, relation.deleted)[:: 1 if search.is_added else -1]
+        if left_batches := self._share_left_batches(right):
+            yield from ([*tuples, own[origins]] for origins, tuples in left_batches[search.is_added])
+            return
         for [slots] in split_tuples([own], self._batch_row_count):
             yield from (part for _, part in self._match_unchanged_left(right, slots, search.uses_conditions))
         for slots in self._split_by_key(right, opposite) if join.kind == "left" else ():
@@ -172,6 +182,21 @@ class DeltaJoin:
                 # Whether a tuple's failure counts must not depend on how it was found.
                 origins = np.arange(len(tuples[0]))
                 yield self._drop_excluded(origins, pad_tuples(tuples), search.uses_conditions)[1]
+
+    def _share_left_batches(self, right: int) -> tuple[Iterator[_Matches], ...]:
+        """Return the left tuples of deleted(R) and of added(R), if those have equal keys and pad nothing."""
+        if right not in self._left_batches:
+            relation, index = self._relations[right], self._reader.right_indexes[right]
+            self._left_batches[right] = ()
+            is_selective = any(map(self._reader.is_selective, range(1, right + 1)))
+            is_small = 0 < len(relation.deleted) == len(relation.added) <= self._batch_row_count
+            if self._alternates and is_small and not (is_selective or self._joins[right].pruning_columns):
+                old, new = index.read_keys(relation.deleted), index.read_keys(relation.added)
+                if all(map(pa.Array.equals, old.arrays, new.arrays)):
+                    self._left_batches[right] = itertools.tee(
+                        self._probe_left(right, new, uses_conditions=True)
+                    )
+        return self._left_batches[right]
 
     def _split_by_key(self, right: int, slots: Indexes) -> Iterator[Indexes]:
         """Yield batches of `slots` of the input `right`, with all rows of a key in one."""

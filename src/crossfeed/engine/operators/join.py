@@ -121,7 +121,15 @@ class JoinOperator(Operator):
         searches = context.get_shared_searches() if is_shared else None
         sizes = map(Relation.estimate_row_size, reader.relations, self._update_filter.stored_names)
         batch_row_count = context.get_batch_row_count(row_size=sum(sizes) + 8 * len(reader.relations))
-        join = DeltaJoin(reader, self._state.evaluator, self._lineage, driver, batch_row_count, searches)
+        join = DeltaJoin(
+            reader,
+            self._state.evaluator,
+            self._lineage,
+            driver,
+            batch_row_count,
+            searches,
+            not self._finds_candidates,
+        )
         if self._stage.match_limit:
             return TupleChanges(driver, join.evaluator, iter([(no_tuples, no_tuples)]), is_single_batch=True)
         drops_unchanged = self._drops_unchanged and not has_hot_inputs
