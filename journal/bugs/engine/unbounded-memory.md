@@ -1,5 +1,7 @@
 # LIMIT-13: three kinds of work have no memory bound (partly fixed)
 
+> Superseded in part by [Steps of any size in bounded memory](../../decisions/engine/bounded-steps.md).
+
 **Found by:** the review of the manual's limits against the promises. Under a cap of 3.5 GB, a worker was killed in one backfill of three, and a sharded top N
 of very many groups failed at 8 GiB.
 

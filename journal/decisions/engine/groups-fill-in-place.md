@@ -1,5 +1,7 @@
 # A view joins its group by a fill, not by a merge
 
+> Superseded in part by [What the views of a group share in a step](shared-work.md).
+
 [Groups](../cluster/groups.md) has the coordinator's part, and the records.
 
 ## Problem

@@ -1,5 +1,7 @@
 # The engine as a graph of operators
 
+> Superseded in part by [Aggregates store no input](streamed-aggregates.md) and [Steps of any size in bounded memory](bounded-steps.md).
+
 Until a986771 one function ran the mirrors and then the stages, and each stage was a join that also knew about
 overlays, staged fan-outs and hot keys. A relation had one bit for "committed". Nothing but a join could be added, and
 a version could not start before the previous one was durable.

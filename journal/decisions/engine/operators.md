@@ -1,5 +1,7 @@
 # Aggregates, subqueries and other operators
 
+> Superseded in part by [Aggregates store no input](streamed-aggregates.md).
+
 Four operators were added to the [graph](operator-graph.md): aggregate, top rows, union and unnest. The planner builds
 everything else from them and the join.
 
