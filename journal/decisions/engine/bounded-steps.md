@@ -29,7 +29,7 @@ takes part in anyway. Only then do further rounds follow, for that operator alon
 ## Figures
 
 `benchmarks/groups.py fan-outs rewrite 20000000`: a rate card rewrites 20M view rows in one process, with the default of 256 MB. It first added 566 and 579 MB, since the search holds two batches for each sign.
-Evaluating a quarter of a batch at a time gave @REWRITE@. At 5M rows it was 390 and 410 MB.
+Evaluating a quarter of a batch at a time gave 395 MB, and 42 s of CPU against 37 and 39 s under less load. At 5M rows it was 390 and 410 MB.
 
 A smaller limit is slower. The tier change of 1.5M orders took 2.0 s with 256 MB, 3.2 s with 64 MB and 5.8 s with 16 MB, probably because its groups are then spilled.
 

@@ -35,9 +35,9 @@ no way of calling it would do. The NumPy evaluator takes DuckDB's bound tree, an
 
 | Against cdfe9558, alternating | Before | After |
 |---|---|---|
-@TWENTY@
+| Twenty views, 1M orders: µs; state | 15.7, 15.4; 856 MB | 5.9; 239 MB |
 | Twenty views that were not profiled, 1M orders: µs; state | 15.7; 830 MB | 6.1, 5.0; 390 MB |
-@FREIGHT@
+| The freight view, 1M orders: µs; state. Before its last changes | 1.16, 1.27, 1.22; 109 MB | 1.18, 1.36, 1.31; 109 MB |
 | The freight view in steps of 2,000 changes: ms a step | 13.3 | 14.8 |
 
 At 10M orders, the twenty views took 7.5 µs and 2,681 MB, and the freight view 1.9 µs and 1,267 MB. The files include space that is reserved and unused. None of this has sockets or segment reads, and
@@ -50,6 +50,6 @@ the benchmark does not check its results: the differential tests do.
 
 ## What stands in the way
 
-No part of the profile has over 15%. Mirrors take 15%, searches 15%, aggregates 20%, comparing updates 20% before it was dropped below aggregates, and compression 9%. Each is a sequence of NumPy and Arrow calls that write
+The profile is flat. Mirrors take 15%, searches 15%, aggregates 20%, comparing updates 20% before it was dropped below aggregates, and compression 9%. Each is a sequence of NumPy and Arrow calls that write
 whole columns. Coming near the limit needs one fused kernel for a stage. The fixed 7 ms for each view and step is Python, and 200 views would need 1.5 s for a step on every worker. Workers
 could divide small steps by view instead of by partition only if each had all rows, so the remedy is fewer calls.

@@ -15,7 +15,7 @@ The mirrors already have the old rows, so the delta rule with time reversed give
 | Evaluate everything again | A new Unicode or time zone table would leave wrong sums for ever. Rejected on paper |
 | Store DuckDB's version in the plan, and rebuild when it changes | Every upgrade rebuilds every aggregate. Rejected on paper |
 | Store only a hash of each row's outputs | Detects the change, but keeps a stored row for each fact. Rejected on paper |
-| A list of *stable* constructs, whose results a test records. Any other stage stays as it was (chosen) | Covers the arithmetic, comparisons and dates of 39 of the benchmark's 40 views |
+| A list of *stable* constructs, whose results a test records. Any other stage stays as it was (chosen) | One of the benchmark's 40 views still stores an input, for a `max` |
 
 The planner sets `is_stable` and `is_streamed`, so a stored plan keeps its layout and needs no migration. It gains at its next rebuild.
 
@@ -45,12 +45,13 @@ So only tables of up to 10,000 combinations get a lower level, and a tier change
 
 | CPU seconds; added memory | Before | After |
 |---|---|---|
-| Backfill; state files | 27.8; 2,458 MB | @BACKFILL@ |
-| The tier of 3M orders | 13.8, 13.9; 1,043 to 1,728 MB | @TIER@ |
-| A rate card | 15.9, 16.0; 1,043 MB | @RATE@ |
+| Backfill; state files | 27.8; 2,458 MB | 20.3; 1,678 MB |
+| The tier of 3M orders | 13.8, 13.9; 1,043 to 1,728 MB | 3.7, 4.0; 496 to 514 MB |
+| A rate card | 15.9, 16.0; 1,043 MB | 0.81, 0.79; 159 MB |
 
 The tier change first took 5.1 s. Half of it was the search, which found the same orders for the deleted and for the added tier row, and scanned the key's index entries about six times to cut them into batches.
-With one search and adaptive ranges of slots, 1.5M orders went from 2.0 and 2.1 s to 1.3 and 1.4 s. What remains is the probe of shipments (25%), and reading the records once for each sign (20%).
+With one search and adaptive ranges of slots, 1.5M orders went from 2.0 and 2.1 s to 1.3 and 1.4 s. `itertools.tee` first shared that search, and kept up to 57 batches, which the test of memory found.
+What remains is the probe of shipments (25%), and reading the records once for each sign (20%).
 
 The lower level costs ordinary changes something: twenty views took 5.35 µs for a change with it and 4.80 without, at 1M orders, where it reduces least.
 Not measured: 100M orders. The tier change does not depend on that number, and the lower groups would rise to at most 5.8M.

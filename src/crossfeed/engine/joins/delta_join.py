@@ -36,7 +36,6 @@ Each join maps batches of tuples to batches of tuples, so memory does not follow
 A tuple whose left key is an error is padded, even by an inner join, and so carries the error on.
 """
 
-import itertools
 import math
 from collections.abc import Hashable, Iterator, MutableMapping
 from typing import NamedTuple
@@ -56,6 +55,7 @@ from crossfeed.engine.joins.tuples import (
     TupleReader,
     Tuples,
     concatenate_tuples,
+    duplicate_batches,
     merge_batches,
     pad_tuples,
     peek_single,
@@ -193,7 +193,7 @@ class DeltaJoin:
             if self._alternates and is_small and not (is_selective or self._joins[right].pruning_columns):
                 old, new = index.read_keys(relation.deleted), index.read_keys(relation.added)
                 if all(map(pa.Array.equals, old.arrays, new.arrays)):
-                    self._left_batches[right] = itertools.tee(
+                    self._left_batches[right] = duplicate_batches(
                         self._probe_left(right, new, uses_conditions=True)
                     )
         return self._left_batches[right]

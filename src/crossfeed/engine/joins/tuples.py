@@ -1,7 +1,7 @@
 """Joined rows as tuples of slots, and the reading of their columns."""
 
 import itertools
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
@@ -56,6 +56,22 @@ def peek_single(batches: Iterator[_Batch], empty: _Batch) -> tuple[_Batch | None
     """Return the only batch, `empty` if there is none, or None if there are more. Also return all."""
     first = list(itertools.islice(batches, 2))
     return (first[0] if first else empty) if len(first) < 2 else None, itertools.chain(first, batches)
+
+
+def duplicate_batches(batches: Iterator[_Batch]) -> tuple[Iterator[_Batch], ...]:
+    """Like `itertools.tee`, which frees its items only in blocks of 57."""
+    queues: list[deque[_Batch]] = [deque(), deque()]
+
+    def read_queue(own: deque[_Batch]) -> Iterator[_Batch]:
+        while True:
+            if not own:
+                if (batch := next(batches, None)) is None:
+                    return
+                for queue in queues:
+                    queue.append(batch)
+            yield own.popleft()
+
+    return tuple(map(read_queue, queues))
 
 
 def pad_tuples(tuples: Tuples) -> Tuples:
