@@ -50,7 +50,7 @@ So only tables of up to 10,000 combinations get a lower level, and a tier change
 | A rate card | 15.9, 16.0; 1,043 MB | 0.81, 0.79; 159 MB |
 
 The tier change first took 5.1 s. Half of it was the search, which found the same orders for the deleted and for the added tier row, and scanned the key's index entries about six times to cut them into batches.
-With one search and adaptive ranges of slots, 1.5M orders went from 2.0 and 2.1 s to 1.3 and 1.4 s. `itertools.tee` first shared that search, and kept up to 57 batches, which the test of memory found.
+With one search and adaptive ranges of slots, 1.5M orders went from 2.0 and 2.1 s to 1.3 and 1.4 s. `itertools.tee` first shared that search, and kept up to 57 batches, which the test of memory found. The table is from before that fix.
 What remains is the probe of shipments (25%), and reading the records once for each sign (20%).
 
 The lower level costs ordinary changes something: twenty views took 5.35 µs for a change with it and 4.80 without, at 1M orders, where it reduces least.
