@@ -37,7 +37,25 @@ lasting overload. So it is 10 s, and 1 s once the queue has not been empty for 1
 
 ## Measurements
 
-The machine's load average was 70 to 180 on 32 cores throughout, so each figure is one run, CPU times are inflated, and
+The command of the problem above, three runs on an idle 32-core machine, with readers and before any rollup (5d392995):
+
+| | One process | Readers |
+|---|---|---|
+| Query p50, s | 39 to 46 | 0.25, 0.26, 0.12 |
+| Query p99, s | | 6.7, 7.2, 2.75 |
+| Lag p99, s | 41 to 43 | 11, 13, 7. The median is 0.8 |
+| The gateway's cores | 2.3 | 9.5 to 12.4, or 520 to 640 ms a query |
+
+The target of 1 s for both is missed. The first fan-out took 4.9 to 5.3 s and the second 0.4 to 1.0, so the tail is in the first 20 s.
+
+| Suspect | Finding |
+|---|---|
+| A kernel is compiled late | One was: the checksum, in the writer, at the first checkpoint, which only views of 20M rows have. Compiling holds the interpreter lock, and each of a version's handovers then waits 5 ms. It is now compiled at start, and the writer's switch interval is 0.5 ms. **Not yet measured again** |
+| Cold readers | Each of 32 gets only 37 of the run's queries. On 1.5M rows, successive batches of 37 took 1.3, 0.8 and 0.6 CPU-s after the first. So planning is not the 520 ms, but every reader also evaluates its own tables |
+| Page faults in each reader | 0.15 CPU-s for each GB that it first reads. `MADV_POPULATE_READ` is no faster |
+| Small pages | A sum over shared memory takes 86 ms a GB, against 49 in huge pages, which this kernel does not give to shared memory. `MADV_COLLAPSE` on aligned extents is untried |
+
+For the other figures, the machine's load average was 70 to 180 on 32 cores throughout, so each figure is one run, CPU times are inflated, and
 throughput could not be measured. `python -m benchmarks.gateway_load` is for a quiet machine. The changes were not measured apart.
 
 `crossfeed benchmark --orders 5000000 --shipments 1500000 --duration 40 --analysts 300 --mix dashboards` with `gateway.threads = 8`.

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import sys
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine
 from contextlib import suppress
@@ -58,6 +59,7 @@ _PIN_CHECK_INTERVAL = 1.0
 _REQUEST_POLL_INTERVAL = 1.0
 _STATUS_REPORT_INTERVAL = 0.25
 _CLOCK_UPDATE_INTERVAL = 0.05
+_SWITCH_INTERVAL = 0.0005
 
 
 @dataclass(frozen=True)
@@ -162,6 +164,8 @@ async def run_query_node(node: Node, fork_server: ForkServer, shard_count: int) 
 def _open_store(
     node: Node, fork_server: ForkServer, locked_name: str, **reader_options: bool
 ) -> tuple[ReaderPool, ViewStore]:
+    # Applying a version gives up the GIL thousands of times, and a busy thread then keeps it this long.
+    sys.setswitchinterval(_SWITCH_INTERVAL)
     start_releasing_free_memory()  # A load would leave gigabytes in the allocators.
     config, pipeline_id = node.config.gateway, node.storage.pipeline_id
     cache_directory = node.config.local_directory / "cache" / locked_name

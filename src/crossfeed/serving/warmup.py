@@ -4,6 +4,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from crossfeed.columnar.checksum import compute_checksum
 from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.exact.numerics import build_sort_keys, divide_numerics, round_numerics
 from crossfeed.model.plan import InputColumn
@@ -34,6 +35,7 @@ def compile_store_kernels(pool: BufferPool) -> StoredTable:
         table.apply_delta({"rows": RelationDelta(None, [rows.slice(start, 16)])})
     table.apply_delta({"rows": RelationDelta(rows, [rows])})
     unpack_strings(pack_strings(gather_strings([pa.array(["00"], pa.large_string())], numbers[:1])))
+    compute_checksum(np.frombuffer(b"", np.uint8), 0)  # A read-only array is another type.
     fact = table.freeze_version().fact
     scan_for_keys(fact.segments, fact.deleted_rows, [numbers], 0)
     return table

@@ -156,9 +156,12 @@ def _get_declared_type(column: Column, enum_names: Mapping[SourceType, str]) -> 
     return _convert_duckdb_type(column.type)
 
 
+_open_type_database = cache(open_private_database)  # Opening one takes 35 ms.
+
+
 @cache
 def _convert_duckdb_type(duckdb_type: str) -> str:
-    with open_private_database() as connection:
+    with _open_type_database().cursor() as connection:
         _, pg_type, modifier = describe_column("", connection.sqltype(duckdb_type))
     if modifier < 0:
         return pg_type.sql_name
