@@ -15,7 +15,7 @@ from crossfeed.testbed.proxy import Proxy
 from tests.sources.conformance import CheckedReplica, Writer, get_state
 from tests.sources.stores import start_store
 
-PROTOCOLS = {"mongodb": "mongodb", "valkey": "other", "delta-s3": "s3", "clickhouse": "clickhouse"}
+PROTOCOLS = {"mongodb": "mongodb", "valkey": "other", "mariadb": "other", "delta-s3": "s3", "clickhouse": "clickhouse"}
 
 
 @pytest.fixture(scope="module", params=PROTOCOLS)
@@ -65,7 +65,7 @@ def test_meter_agrees_with_the_proxy(store):
 
 
 def test_throttled_requests_are_repeated(store):
-    if store.config.type == "valkey":
+    if store.config.type in ("valkey", "mysql"):
         pytest.skip("the protocol has no throttling")
     with open_replica(store) as replica:
         replica.backfill()

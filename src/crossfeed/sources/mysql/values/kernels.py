@@ -11,6 +11,7 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from crossfeed.columnar.intrinsics import get_address, load_byte, prefetch_line
 from crossfeed.model.changes import Operation
 
 Bytes = NDArray[np.uint8]
@@ -24,6 +25,7 @@ INVALID_TIME = np.iinfo(np.int64).min
 _compile = numba.njit(cache=True, nogil=True)
 _inline = numba.njit(inline="always")
 _UPSERT, _DELETE = Operation.UPSERT.value, Operation.DELETE.value
+_PREFETCH_DISTANCE = 24  # The fields of a column are a whole row apart, so each is a cache miss.
 _DECIMAL_BYTE_COUNTS = np.array([0, 1, 1, 2, 2, 3, 3, 4, 4, 4])
 _POWERS_OF_TEN = 10 ** np.arange(10)
 _MONTH_LENGTHS = np.array([0, 31, 28, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31])
@@ -31,37 +33,37 @@ _MICROSECONDS_PER_DAY = 86_400_000_000
 
 
 @_inline
-def _read_little_endian(data: Bytes, start: int, width: int) -> int:
+def _read_little_endian(address: int, start: int, width: int) -> int:
     value = 0
     for index in range(width):
-        value |= np.int64(data[start + index]) << 8 * index  # type: ignore[assignment]
+        value |= np.int64(load_byte(address + start + index)) << 8 * index  # type: ignore[assignment]
     return value
 
 
 @_inline
-def _read_big_endian(data: Bytes, start: int, width: int) -> int:
+def _read_big_endian(address: int, start: int, width: int) -> int:
     value = 0
     for index in range(width):
-        value = value << 8 | np.int64(data[start + index])  # type: ignore[assignment]
+        value = value << 8 | np.int64(load_byte(address + start + index))  # type: ignore[assignment]
     return value
 
 
 @_inline
-def _read_packed_integer(data: Bytes, start: int) -> tuple[int, int]:
+def _read_packed_integer(address: int, start: int) -> tuple[int, int]:
     """Return a length-encoded integer, and the index after it."""
-    first = np.int64(data[start])
+    first = np.int64(load_byte(address + start))
     if first < 252:
         return first, start + 1  # type: ignore[return-value]
     width = 2 if first == 252 else 3 if first == 253 else 8
-    return _read_little_endian(data, start + 1, width), start + 1 + width
+    return _read_little_endian(address, start + 1, width), start + 1 + width
 
 
 @_inline
-def _get_bit(data: Bytes, start: int, index: int) -> int:
-    return np.int64(data[start + (index >> 3)]) >> (index & 7) & 1  # type: ignore[return-value]
+def _get_bit(address: int, start: int, index: int) -> int:
+    return np.int64(load_byte(address + start + (index >> 3))) >> (index & 7) & 1  # type: ignore[return-value]
 
 
-@_compile
+@numba.njit(cache=True, nogil=True, _nrt=False)  # It allocates nothing, so it needs no reference counts.
 def split_row_events(
     data: Bytes,
     events: Integers,
@@ -79,10 +81,11 @@ def split_row_events(
     An update of the key gives a delete and an upsert. The result is complete if the row count is at most
     `len(operations) - 2`.
     """
+    address = get_address(data)
     row_count, last_row, column_count = 0, len(operations) - 1, len(widths)
     for event in range(len(events)):
         kind, end = events[event, 0], events[event, 2]
-        actual_count, index = _read_packed_integer(data, events[event, 1])
+        actual_count, index = _read_packed_integer(address, events[event, 1])
         if actual_count != column_count:
             return MALFORMED_EVENT
         before_bitmap = index
@@ -90,7 +93,7 @@ def split_row_events(
         index = after_bitmap + (column_count + 7 >> 3)
         before_count = after_count = 0
         for column in range(column_count):
-            is_before, is_after = _get_bit(data, before_bitmap, column), _get_bit(data, after_bitmap, column)
+            is_before, is_after = _get_bit(address, before_bitmap, column), _get_bit(address, after_bitmap, column)
             before_count += is_before
             after_count += is_after
             lacks_key = kind != WRITE_ROWS and outputs[column] < key_count and not is_before
@@ -101,15 +104,17 @@ def split_row_events(
             bitmap, null_bitmap = before_bitmap if is_old_row else after_bitmap, index
             index += (before_count if is_old_row else after_count) + 7 >> 3
             row, present_count = min(row_count, last_row), 0
+            for line in range(4):
+                prefetch_line(address + index + 1024 + 64 * line)
             for column in range(column_count):
                 length = NULL
-                if _get_bit(data, bitmap, column):
-                    if not _get_bit(data, null_bitmap, present_count):
+                if _get_bit(address, bitmap, column):
+                    if not _get_bit(address, null_bitmap, present_count):
                         length = widths[column]
                         if length < 0:
                             if index - length > end:
                                 return MALFORMED_EVENT
-                            index, length = index - length, _read_little_endian(data, index, -length)
+                            index, length = index - length, _read_little_endian(address, index, -length)
                     present_count += 1
                 output = outputs[column]
                 if output >= 0:
@@ -149,12 +154,12 @@ def split_result_rows(
 
     Return the row count, the next index, and whether the packet there is no row, or is continued.
     """
-    row = 0
+    row, address = 0, get_address(data)
     while row < starts.shape[1] and index + 4 * (not is_payload) < end:
         if is_payload:
             row_end = end
         else:
-            size = _read_little_endian(data, index, 3)
+            size = _read_little_endian(address, index, 3)
             if size == 0xFFFFFF or data[index + 4] >= 254:
                 return row, index, True
             row_end = index + 4 + size
@@ -165,7 +170,7 @@ def split_result_rows(
             if index >= row_end or data[index] == 251:
                 length, index = NULL, min(index + 1, row_end)
             else:
-                length, index = _read_packed_integer(data, index)
+                length, index = _read_packed_integer(address, index)
                 length = min(length, row_end - index)
             starts[column, row], lengths[column, row] = index, length
             index += max(length, 0)
@@ -176,12 +181,13 @@ def split_result_rows(
 @_compile
 def read_integers(data: Bytes, starts: Integers, lengths: Integers, is_big_endian: bool) -> Integers:
     """Read unsigned integers, each as wide as its field."""
-    values = np.empty(len(starts), np.int64)
+    values, address = np.empty(len(starts), np.int64), get_address(data)
     for row in range(len(starts)):
+        prefetch_line(address + starts[min(row + _PREFETCH_DISTANCE, len(starts) - 1)])
         if is_big_endian:
-            values[row] = _read_big_endian(data, starts[row], lengths[row])
+            values[row] = _read_big_endian(address, starts[row], lengths[row])
         else:
-            values[row] = _read_little_endian(data, starts[row], lengths[row])
+            values[row] = _read_little_endian(address, starts[row], lengths[row])
     return values
 
 
@@ -192,10 +198,11 @@ def format_decimals(data: Bytes, starts: Integers, lengths: Integers, precision:
     The digits are stored in big-endian groups of nine, with a shorter group at each end. The first bit is
     inverted, and so are all bits of a negative value.
     """
-    integer_count = precision - scale
+    integer_count, address = precision - scale, get_address(data)
     texts = np.full((len(starts), precision + 3), ord("0"), np.uint8)
     texts[:, 2 + integer_count] = ord(".")
     for row in range(len(starts)):
+        prefetch_line(address + starts[min(row + _PREFETCH_DISTANCE, len(starts) - 1)])
         if lengths[row] < 0:
             continue
         index, digit, has_digits = starts[row], 0, False
@@ -205,7 +212,7 @@ def format_decimals(data: Bytes, starts: Integers, lengths: Integers, precision:
                 (integer_count - digit - 1) % 9 + 1 if digit < integer_count else min(precision - digit, 9)
             )
             width = _DECIMAL_BYTE_COUNTS[count]
-            group = _read_big_endian(data, index, width) ^ (digit == 0) << 8 * width - 1
+            group = _read_big_endian(address, index, width) ^ (digit == 0) << 8 * width - 1
             group ^= ((1 << 8 * width) - 1) * is_negative
             has_digits |= group != 0
             first = 2 + digit + (digit >= integer_count)
@@ -221,11 +228,12 @@ def format_decimals(data: Bytes, starts: Integers, lengths: Integers, precision:
 @_compile
 def read_packed_times(data: Bytes, starts: Integers, lengths: Integers, width: int) -> Integers:
     """Read `DATETIME2` or `TIME2` values, which have `width` bytes before their fraction."""
-    values = np.zeros(len(starts), np.int64)
+    values, address = np.zeros(len(starts), np.int64), get_address(data)
     for row in range(len(starts)):
+        prefetch_line(address + starts[min(row + _PREFETCH_DISTANCE, len(starts) - 1)])
         if lengths[row] >= width:
             fraction_width = lengths[row] - width
-            value = _read_big_endian(data, starts[row], lengths[row]) - (1 << 8 * lengths[row] - 1)
+            value = _read_big_endian(address, starts[row], lengths[row]) - (1 << 8 * lengths[row] - 1)
             fraction = abs(value) & (1 << 8 * fraction_width) - 1
             packed = (
                 abs(value) >> 8 * fraction_width << 24 | fraction * _POWERS_OF_TEN[6 - 2 * fraction_width]
