@@ -15,7 +15,13 @@ from crossfeed.testbed.proxy import Proxy
 from tests.sources.conformance import CheckedReplica, Writer, get_state
 from tests.sources.stores import start_store
 
-PROTOCOLS = {"mongodb": "mongodb", "valkey": "other", "mariadb": "other", "delta-s3": "s3", "clickhouse": "clickhouse"}
+PROTOCOLS = {
+    "mongodb": "mongodb",
+    "valkey": "other",
+    "mariadb": "other",
+    "delta-s3": "s3",
+    "clickhouse": "clickhouse",
+}
 
 
 @pytest.fixture(scope="module", params=PROTOCOLS)

@@ -15,7 +15,9 @@ A `FLOAT` prints only 6 digits, so queries multiply it by `1e0`. Checksums use S
 ## Collations
 
 A column keeps its source's equality. The planner can already compare by ICU's root collation at the first two strengths, and MySQL's `0900` collations are that
-algorithm without padding, so they map to it. The older collations pad with spaces and have their own weights. Treating them as ICU would be right for
+algorithm without padding, so they map to it. That they are equal was a wrong guess. Of the 74,505 characters that MySQL knows, 19 are in another class at the first strength, and 6 at
+the second. 14 of them matter: ICU equates typographic quotes with ASCII ones, so `O’Brien` joined `O'Brien`. The key now replaces those first. A binary collation had no source type at
+first, so the other operand's collation decided, where MySQL lets the binary one win. The older collations pad with spaces and have their own weights. Treating them as ICU would be right for
 nearly all text and wrong for `'a ' = 'a'`, so comparisons in them are refused.
 
 That refuses `WHERE status = 'paid'` on a stock MariaDB. `compare_text_by_bytes` is the way out for a whole source. It is off, because it changes answers silently.

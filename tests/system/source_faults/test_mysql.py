@@ -16,6 +16,53 @@ QUERY = """SELECT o.id, o.amount, c.rate FROM orders o JOIN currencies c ON c.co
            WHERE o.status = 'PAID' """
 
 
+COLLATION_QUERIES = {
+    "ignoring": "SELECT a.id, b.id AS other FROM {0}names a JOIN {0}names b ON a.plain = b.plain",
+    "accented": "SELECT a.id, b.id AS other FROM {0}names a JOIN {0}names b ON a.accented = b.accented",
+    "mixed": "SELECT a.id, b.id AS other FROM {0}names a JOIN {0}names b ON a.exact = b.plain",
+    "grouped": "SELECT min(id) AS id, count(*) AS other FROM {0}names WHERE exact LIKE '%e%' GROUP BY exact",
+}
+NAMES = [
+    "O'Brien",
+    "O\u2019Brien",
+    "o'brien",
+    '"e"',
+    "\u201ce\u201d",
+    "e",
+    "É",
+    "e ",
+    "e\u0301",
+    "ß",
+    "ss",
+    "æ",
+    "ae",
+    "😀",
+    "😁",
+]
+
+
+def test_text_compares_as_in_mysql(tmp_path):
+    with build_server("8.4", tmp_path / "server") as server:
+        database = Database(server)
+        database.execute(
+            "CREATE TABLE names (id int PRIMARY KEY, plain text, accented text COLLATE utf8mb4_0900_as_ci, "
+            "exact text COLLATE utf8mb4_0900_bin)"
+        )
+        for key, name in enumerate(NAMES):
+            database.query("INSERT INTO names VALUES (%s, %s, %s, %s)", [key, name, name, name])
+        views = "".join(
+            f'views.{name}.sql = "{sql.format("erp.")}"\n' for name, sql in COLLATION_QUERIES.items()
+        )
+        path = tmp_path / "crossfeed.toml"
+        path.write_text(
+            f'storage.url = "data"\nsources.erp = {{ type = "mysql", urls = ["{database.url}"] }}\n{views}'
+        )
+        with ObservedPipeline(path, worker_count=1) as pipeline:
+            for name, sql in COLLATION_QUERIES.items():
+                rows = pipeline.wait_for(lambda name=name: pipeline.query(f"SELECT * FROM {name}"))
+                assert sorted(rows) == sorted(database.query(sql.format(""))), name
+
+
 def test_view_stays_exact(tmp_path):
     with build_server("8.4", tmp_path / "server") as server:
         database = Database(server)

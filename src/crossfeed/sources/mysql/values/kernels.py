@@ -93,7 +93,10 @@ def split_row_events(
         index = after_bitmap + (column_count + 7 >> 3)
         before_count = after_count = 0
         for column in range(column_count):
-            is_before, is_after = _get_bit(address, before_bitmap, column), _get_bit(address, after_bitmap, column)
+            is_before, is_after = (
+                _get_bit(address, before_bitmap, column),
+                _get_bit(address, after_bitmap, column),
+            )
             before_count += is_before
             after_count += is_after
             lacks_key = kind != WRITE_ROWS and outputs[column] < key_count and not is_before

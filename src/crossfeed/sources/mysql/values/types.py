@@ -72,9 +72,10 @@ class ColumnType(msgspec.Struct, frozen=True, omit_defaults=True, array_like=Tru
     def get_source_type(self, compares_bytes: bool) -> SourceType | None:
         if self.kind == "decimal" and self.sql_type == "VARCHAR":
             return SourceType("numeric")
-        if compares_bytes or not self.collation or self.collation in _BYTE_COLLATIONS:
+        if compares_bytes or not self.collation:
             return None
-        return SourceType("collated", _ICU_LOCALES.get(self.collation, self.collation))
+        # As in MySQL, a binary collation decides a comparison with any other.
+        return SourceType("collated", "C" if self.collation in _BYTE_COLLATIONS else self.collation)
 
 
 class UnsupportedTypeError(Exception):
@@ -84,12 +85,6 @@ class UnsupportedTypeError(Exception):
 _MAX_PRECISION = 38
 _CHARSETS = ("utf8mb4", "utf8mb3", "utf8", "ascii", "latin1")
 _BYTE_COLLATIONS = ("utf8mb4_0900_bin", "utf8mb4_nopad_bin", "utf8mb3_nopad_bin", "ascii_nopad_bin")
-_ICU_LOCALES = {
-    "utf8mb4_0900_ai_ci": "und-u-ks-level1",
-    "utf8mb4_0900_as_ci": "und-u-ks-level2",
-    "utf8mb4_uca1400_nopad_ai_ci": "und-u-ks-level1",
-    "utf8mb4_uca1400_nopad_as_ci": "und-u-ks-level2",
-}
 _INTEGER_TYPES = {
     "tinyint": ("TINYINT", FieldType.TINY),
     "smallint": ("SMALLINT", FieldType.SHORT),
