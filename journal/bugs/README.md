@@ -65,11 +65,12 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [Valid views met three internal limits of the engine](engine/engine-limits.md)
 - [An error after a ranking named no table or key](engine/error-after-ranking-names-no-row.md)
 - [The strings of a failed insert counted as live](engine/failed-insert-counted-as-live.md)
+- [A failed join condition could go unreported beside an error cell](engine/failed-join-condition-beside-an-error-cell.md)
 - [Joins with range conditions built the product of all key matches](engine/join-candidates.md)
 - [A chain of left joins served a row twice](engine/left-join-duplicate-row.md)
 - [One update of a rate tested all pairs of its key](engine/limited-join-repeats-key-matches.md)
 - [Many new references to one key made a step quadratic](engine/repeated-key-probes-were-quadratic.md)
-- [LIMIT-13: three kinds of work have no memory bound (partly fixed)](engine/unbounded-memory.md)
+- [LIMIT-13: three kinds of work have no memory bound (partly fixed)](engine/unbounded-memory.md) *(superseded in part)*
 - [Errors stopped views that did not need them](engine/unneeded-errors.md)
 - [Each unnested element stored its whole list](engine/unnest-copies-list.md)
 - [A published version could not be read](engine/unreadable-versions.md)

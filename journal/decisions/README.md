@@ -30,17 +30,20 @@ Each has the problem, the options, their figures and the choice.
 
 ## engine
 
+- [Steps of any size in bounded memory](engine/bounded-steps.md)
 - [The join engine](engine/delta-join.md) *(superseded in part)*
 - [Errors as values in the engine](engine/error-cells.md)
 - [The exchange between workers](engine/exchange.md)
 - [Fan-outs](engine/fan-out.md) *(superseded)*
 - [Changes per CPU-second, against Flink](engine/flink-comparison.md)
-- [A view joins its group by a fill, not by a merge](engine/groups-fill-in-place.md)
+- [A view joins its group by a fill, not by a merge](engine/groups-fill-in-place.md) *(superseded in part)*
 - [Hot keys](engine/hot-keys.md)
 - [Late-bound dimensions](engine/late-binding.md)
-- [The engine as a graph of operators](engine/operator-graph.md)
-- [Aggregates, subqueries and other operators](engine/operators.md)
+- [The engine as a graph of operators](engine/operator-graph.md) *(superseded in part)*
+- [Aggregates, subqueries and other operators](engine/operators.md) *(superseded in part)*
 - [Windows, as-of joins and quantiles on one ordered index](engine/ordered-operators.md)
+- [What the views of a group share in a step](engine/shared-work.md)
+- [Aggregates store no input, and run below the join of small tables](engine/streamed-aggregates.md)
 - [Worker state that need not fit in memory](engine/worker-state.md) *(superseded in part)*
 
 ## export
