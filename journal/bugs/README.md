@@ -336,6 +336,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ANS-1: copies of a subquery chose different tied rows](serving/repeated-subquery-ties.md)
 - [After SET TimeZone, a repeated time literal had two values](serving/repeated-time-literal.md)
 - [Reverting a rename by case hid the view until a restart](serving/reverted-rename-by-case.md)
+- [A rollup ignored a condition that the kernel could not apply](serving/rollup-ignores-residual-condition.md)
 - [SEC-3: a series or a value outside the memory limit](serving/series-memory.md)
 - [`generate_series(min(id), max(id))` failed above 100,000 values](serving/series-of-one-input-row.md)
 - [`LIMIT` reads the whole of a large series (open)](serving/series-under-limit.md)

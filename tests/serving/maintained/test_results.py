@@ -136,3 +136,18 @@ def test_unread_result_releases_its_version(gateway, monkeypatch):
         replace_row(gateway, row_id)
     gc.collect()
     assert [reference() for reference in pinned] == [None]
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "id / quantity > 300",  # The kernel divides only if the bounds of `quantity` exclude 0.
+        "id + quantity > 300",
+    ],
+)
+def test_rollup_applies_a_condition_that_needs_the_bounds_of_a_lifted_one(gateway, condition):
+    sql = f"SELECT count(*) FROM events WHERE quantity > {{}} AND {condition}"
+    with gateway.connect() as connection:
+        counts = [connection.execute(sql.format(number)).fetchone() for number in range(8)]
+        gateway.context.shortcuts = Shortcuts(maintains_results=False)
+        assert counts == [connection.execute(f"{sql.format(i)} LIMIT 1").fetchone() for i in range(8)]

@@ -256,8 +256,6 @@ class MaintainedScan:
 
 
 def _scan_groups(plan: ScanPlan, keys: Sequence[Value], measures: Sequence[Aggregate]) -> Groups:
-    if not plan.is_complete:
-        raise UnsupportedError
     return Groups.from_table(compute_groups(plan, keys, measures, lambda table: table), measures)
 
 

@@ -48,6 +48,8 @@ def compute_groups(
 
     `filter_groups` gets all groups, in any number of parts and threads.
     """
+    if plan.residual_indexes or plan.residual_view_filters:
+        raise UnsupportedError
     key_operands = [_check_equality(plan.compiler.compile_key(key)) for key in keys]
     for argument in filter(None, (aggregate.argument for aggregate in aggregates)):
         plan.compiler.compile_value(argument)  # Threads then only read the compiler's cache.

@@ -34,7 +34,6 @@ class Scan:
         self.plan = ScanPlan(context, version, view_filters, conditions, check_canceled)
         self.residual_indexes = self.plan.residual_indexes
         self._residuals = [conditions[index] for index in self.residual_indexes]
-        self._has_residuals = bool(self.residual_indexes or self.plan.residual_view_filters)
 
     @property
     def max_row_count(self) -> int:
@@ -70,8 +69,6 @@ class Scan:
         filter_groups: Callable[[pa.Table], pa.Table] = lambda groups: groups,
     ) -> pa.Table | None:
         """Return the result of `compute_groups`, or None if the kernel cannot compute it."""
-        if self._has_residuals:
-            return None
         try:
             return compute_groups(self.plan, keys, aggregates, filter_groups)
         except UnsupportedError:
