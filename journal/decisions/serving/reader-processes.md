@@ -69,6 +69,17 @@ The sources reached only 17,000 changes/s, and the gateway got 2.6 cores, so thi
 A second run, on generated layers at a load average of 184, left the writer 0.1 cores and a lag of 8 to 21 s. So readers
 no longer delay the writer, but other processes on its cores do.
 
+`benchmarks.gateway_load --rows 10000000 --cores 16`, while the load average rose from 66 to 191 and the readers got 4 cores. Its lag includes a poll of 0.5 s:
+
+| Offered a second | Answered | Refused | Query p99, s | Refusal p99, s | Lag p99, s |
+|---|---|---|---|---|---|
+| 100 | 99 | 0 | 0.51 | | 1.5 |
+| 400 | 164 | 43 | 3.9 | 1.8 | 6.1 |
+| 4,000, of which the clients sent 243 | 136 | 107 | 4.0 | 1.4 | 4.6 |
+
+So a lag under 2 s during overload is not shown. If a quiet machine repeats this, try a higher niceness for threads that scan, and
+find how much of it is the status query's wait for its reader's interpreter lock.
+
 | CPU for a version of 12,500 updates, 4M rows | Before | After |
 |---|---|---|
 | Applying | 22 ms | 35 ms. By a profile, about 4 are the shared heap's small pages, and 2 the search for equal columns |
