@@ -112,9 +112,7 @@ class BinlogCommitReader:
     def read_commits(self) -> list[tuple[int, int]]:
         """Return the GTID's number and the end position of each transaction since the last call."""
         commits = []
-        while events := self._query(
-            f"SHOW BINLOG EVENTS IN '{self._file_name}' FROM {self._offset} LIMIT {_READ_EVENT_COUNT}"
-        ):
+        while events := self._read_events():
             for _, _, kind, _, self._offset, text in events:
                 if kind == "Gtid":
                     self._number = int(text.rstrip("'").rpartition(":")[2])
@@ -128,6 +126,16 @@ class BinlogCommitReader:
 
     def close(self) -> None:
         self._connection.close()
+
+    def _read_events(self) -> Sequence[tuple]:
+        try:
+            return self._query(
+                f"SHOW BINLOG EVENTS IN '{self._file_name}' FROM {self._offset} LIMIT {_READ_EVENT_COUNT}"
+            )
+        except pymysql.OperationalError as error:
+            if "truncated in the middle of event" not in str(error):
+                raise
+            return []  # The server is writing that event. The last call follows the last write.
 
     def _query(self, sql: str) -> Sequence[tuple]:
         with self._connection.cursor() as cursor:
