@@ -47,7 +47,8 @@ def assign_groups(
     numbers, builds = itertools.count(next_build), list[ViewDefinition]()
     views_by_group: dict[str, list[ViewDefinition]] = {}
     for view in added:
-        views_by_group.setdefault(config.views[view.name].group or "", []).append(view)
+        name = "" if view.is_isolated else config.views[view.name].group
+        views_by_group.setdefault(name or "", []).append(view)
     builds += views_by_group.pop("", [])
     damaged_groups = {item.group for item in existing if is_frozen_as_damaged(item)}
     for name, views in views_by_group.items():

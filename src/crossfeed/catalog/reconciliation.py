@@ -16,6 +16,7 @@ from crossfeed.catalog.digests import (
     find_reconfigured_mirrors,
 )
 from crossfeed.catalog.groups import assign_groups, is_in_configured_group
+from crossfeed.catalog.isolated_builds import isolate_successor
 from crossfeed.catalog.origins import add_origin_builds, choose_origins
 from crossfeed.catalog.outdated_plans import PLANNER_VERSION, has_outdated_plan, lacks_error_columns
 from crossfeed.catalog.position_scopes import assign_position_scopes
@@ -176,7 +177,9 @@ class _Reconciliation:
     def _is_current(self, definition: ViewDefinition) -> bool:
         if definition.sql_digest != self._sql_digests.get(definition.name) or definition.is_frozen:
             return False
-        if not is_in_configured_group(self._config, definition):
+        if definition.is_isolated and self._stored.is_published(definition.build):
+            return False
+        if not (definition.is_isolated or is_in_configured_group(self._config, definition)):
             return False
         if (
             definition.is_outdated
@@ -203,6 +206,7 @@ class _Reconciliation:
 
     def _add_build(self, definition: ViewDefinition) -> None:
         self._sources.check_prerequisites([definition])
+        definition = isolate_successor(definition, self._definitions)
         definition = add_origin_builds(self._config, definition, self._definitions, self._stored)
         self._added[definition.name] = estimate_build(self._config, definition, self._sources)
 

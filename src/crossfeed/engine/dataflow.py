@@ -21,6 +21,7 @@ from crossfeed.engine.relations.relation import Relation
 from crossfeed.engine.step import Step, StepContext, StepResult, WriteDelta
 from crossfeed.model.changes import Changes
 from crossfeed.model.deltas import Delta
+from crossfeed.model.errors import DataError
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
 from crossfeed.model.row_errors import merge_errors
@@ -170,6 +171,11 @@ class Dataflow:
                 results[name] = stop.value
                 sorter.done(name)
                 continue
+            except DataError as error:
+                error.output_names = tuple(
+                    key for key, names in self._operator_names.items() if name in names
+                )
+                raise
             if isinstance(request, Lookups):
                 replies[name] = yield request
             else:

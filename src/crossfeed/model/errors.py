@@ -29,7 +29,15 @@ class ConfigError(CrossfeedError):
 
 
 class DataError(CrossfeedError):
-    """A change cannot be applied exactly, for example because a value does not fit its column's type."""
+    """A change cannot be applied exactly, for example because a value does not fit its column's type.
+
+    Attributes:
+        output_names: If an operator has raised it, the last stage of each view that needs that operator.
+    """
+
+    def __init__(self, message: str, hint: str | None = None, output_names: Sequence[str] = ()) -> None:
+        super().__init__(message, hint)
+        self.output_names = tuple(output_names)
 
 
 class InvalidKeyError(DataError):

@@ -69,6 +69,8 @@ class ViewDefinition(msgspec.Struct, frozen=True):
             shared mirror, those that are still captured, unless all are. The others hold arbitrary values.
         fill_builds: By the name of each stage that joined a running group by a fill, the build that added it.
         stored_view: That of `plan`, for readers. None in format 2, whose records have it.
+        is_excluded: An operator has failed, so the build is frozen and its group runs without its plan.
+        is_isolated: It succeeds an excluded build, and so runs alone whatever its view's `group` is.
     """
 
     name: str
@@ -93,6 +95,8 @@ class ViewDefinition(msgspec.Struct, frozen=True):
     read_columns: dict[str, tuple[str, ...]] = {}
     fill_builds: dict[str, int] = {}
     stored_view: StoredView | None = None
+    is_excluded: bool = False
+    is_isolated: bool = False
 
     @property
     def group(self) -> int:

@@ -48,6 +48,8 @@ class GroupRecord(msgspec.Struct, frozen=True, tag=True):
             during a repair: that which capture compares.
         outputs: By the build of each view.
         errors: By build, for the views that have any.
+        excluded_builds: The views whose plans are not in the dataflow.
+        needs_step: A view has joined since the last step. One that constant rows drive has no fill.
     """
 
     group: int
@@ -62,6 +64,8 @@ class GroupRecord(msgspec.Struct, frozen=True, tag=True):
     mirror_sets: dict[int, ViewRecord] = {}
     outputs: dict[int, OutputPhase] = {}
     errors: dict[int, ViewErrors] = {}
+    excluded_builds: frozenset[int] = frozenset()
+    needs_step: bool = False
 
     @staticmethod
     def from_view_record(record: ViewRecord) -> "GroupRecord":

@@ -13,6 +13,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from crossfeed.catalog.damaged_builds import read_damaged_builds, replace_damaged_builds
+from crossfeed.catalog.isolated_builds import exclude_failed_builds
 from crossfeed.catalog.outdated_plans import PLANNER_VERSION
 from crossfeed.catalog.position_scopes import assign_position_scopes
 from crossfeed.catalog.reconciliation import (
@@ -92,6 +93,12 @@ class CatalogOwner:
                     catalog = replace_damaged_builds(get_views(), damaged_builds)
                     await asyncio.to_thread(self._record.write, catalog)
                     await handle_change()
+            if builds.failed_builds:
+                async with builds.catalog_lock:
+                    causes, builds.failed_builds = builds.failed_builds, {}
+                    if (catalog := exclude_failed_builds(get_views(), causes)) != self.catalog:
+                        await asyncio.to_thread(self._record.write, catalog)
+                        await handle_change()
             blocked_shards = [
                 key
                 for key, item in builds.membership.captures.items()
@@ -99,7 +106,7 @@ class CatalogOwner:
             ]
             inputs = (request_revision, self._watcher.file_config)
             is_due = inputs != tried_inputs or time.monotonic() >= retry_at
-            needs_plans = self._lacks_builds() or find_outgrown_builds(get_views())
+            needs_plans = self._lacks_builds(views := get_views()) or find_outgrown_builds(views)
             if is_due and (request or self._first_request or blocked_shards or needs_plans):
                 async with builds.catalog_lock:
                     previous = self.catalog
@@ -125,10 +132,13 @@ class CatalogOwner:
         store_problem(self._storage.metadata, problem)
         return None
 
-    def _lacks_builds(self) -> bool:
+    def _lacks_builds(self, views: ViewSnapshot) -> bool:
         newest = {item.name: item for item in self.catalog.definitions if not item.is_removed}
         return any(
-            name not in newest or newest[name].is_frozen or newest[name].planner_version < PLANNER_VERSION
+            not (item := newest.get(name))
+            or item.is_frozen
+            or item.planner_version < PLANNER_VERSION
+            or (item.is_isolated and views.is_published(item.build))
             for name in self._watcher.config.served_views
         )
 

@@ -102,7 +102,9 @@ class Connection:
                 raise UnreadableObjectError(reply.message, reply.unreadable_object_name)
             if reply.is_table_altered:
                 raise TableAlteredError(reply.message)
-            raise (DataError if reply.is_data_error else TransientError)(reply.message)
+            if reply.is_data_error:
+                raise DataError(reply.message, output_names=reply.output_names)
+            raise TransientError(reply.message)
         if not isinstance(reply, reply_type):  # A node of another role has taken over the address.
             raise TransientError(f"{self.peer_name} does not handle {type(message).__name__}")
         return reply
@@ -189,6 +191,7 @@ class Connection:
                 address,
                 object_name,
                 isinstance(error, TableAlteredError),
+                error.output_names if isinstance(error, DataError) else (),
             )
         except Exception as error:
             _logger.exception("handling %s failed", type(envelope.message).__name__)

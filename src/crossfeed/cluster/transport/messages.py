@@ -67,6 +67,7 @@ class Failure(_Message, frozen=True):
     unreachable_peer: Address | None = None
     unreadable_object_name: str = ""
     is_table_altered: bool = False
+    output_names: tuple[str, ...] = ()
 
 
 class WorkerHello(_Message, frozen=True):

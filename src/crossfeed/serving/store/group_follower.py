@@ -74,16 +74,19 @@ class GroupFollower:
         with self._database.publish_together(), share_reads():
             self._prefetch_layers({follower: records[follower] for follower in followers})
             members = [follower for follower in followers if follower.show_record(records[follower])]
-            shown = {f.served.name: f.served.build for f in members if f.served is records[f] and f.served}
+            served = [records[follower] for follower in members if follower.served is records[follower]]
+            # A view that is dropped gets no further record, and stays a member until the catalog is read.
+            group_version = max((record.group_version for record in served), default=0)
+            shown = {record.name for record in served if record.group_version == group_version}
             views = self._database.get_latest_views()
             self._shown_builds = {
                 name: build
-                for name, build in (self._shown_builds | shown).items()
+                for name, build in (self._shown_builds | {r.name: r.build for r in served}).items()
                 if name in views
                 and (snapshot_id := views[name].status.snapshot_id)
                 and snapshot_id.build == build
             }
-            for name in self._shown_builds.keys() - shown.keys() if shown else ():
+            for name in self._shown_builds.keys() - shown if shown else ():
                 if not views[name].status.message:
                     self._database.set_status(mark_stale(views[name].status, BEHIND_GROUP_CAUSE))
         return members

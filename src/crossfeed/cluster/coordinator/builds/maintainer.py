@@ -256,6 +256,9 @@ class GroupMaintainer:
                     await self._handle_lookup_failure(self.planner.mirror_sets[build], failed, now)
             raise
         except DataError as error:
+            if self._state.is_consolidating and (failed_builds := self.planner.list_failed_builds(error)):
+                self._builds.failed_builds |= dict.fromkeys(failed_builds, error.message)
+                raise
             gaps = {
                 build: dict.fromkeys(unfinished, Gap(str(error)))
                 for build, scheduler in inputs.schedulers.items()
@@ -273,14 +276,15 @@ class GroupMaintainer:
         while (definitions := self.definitions) is not self._adopted_definitions:
             record, members = self._latest, definitions
             if record.hot_keys and not all(map(record.has_build, definitions)):
-                plans = [item.plan for item in definitions.values() if not item.is_shared_mirror]
+                plans = [d.plan for d in definitions.values() if not (d.is_shared_mirror or d.is_excluded)]
                 if conflicts := HotKeyRules(plans).find_conflicts(record.hot_keys):
                     members = {build: item for build, item in definitions.items() if record.has_build(build)}
                 if conflicts and members.keys() != {*record.outputs, *record.mirror_sets}:
                     # After `crossfeed drop`, no plan may have a relation that a waiting view shares.
                     await asyncio.to_thread(report_damaged_build, self._builds.storage.metadata, *definitions)
-            if members.keys() != {*record.outputs, *record.mirror_sets}:
-                await self._commit_record(phases.set_builds(record, members, self.store.relations or ()))
+            if not phases.has_builds(record, members):
+                names = {stage.name for d in members.values() if not d.is_excluded for stage in d.plan.stages}
+                await self._commit_record(phases.set_builds(record, members, names))
             self.planner.set_definitions(members)
             self._replicas.set_plans(self.planner.plans, self._latest.plan_revision)
             self._update_set_tasks()

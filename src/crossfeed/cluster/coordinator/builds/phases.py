@@ -32,14 +32,24 @@ CATCHING_UP_CAUSE = "its tables are catching up with the other views of its grou
 REPLACED_CAUSE = "the view is being replaced"
 
 
+def has_builds(record: GroupRecord, definitions: Definitions) -> bool:
+    """Return whether `set_builds` would change nothing."""
+    has_same_builds = definitions.keys() == {*record.outputs, *record.mirror_sets}
+    return has_same_builds and record.excluded_builds == _list_excluded_builds(definitions)
+
+
+def _list_excluded_builds(definitions: Definitions) -> frozenset[int]:
+    return frozenset(build for build, item in definitions.items() if item.is_excluded)
+
+
 def set_builds(record: GroupRecord, definitions: Definitions, relation_names: Collection[str]) -> GroupRecord:
-    """Return `record` with exactly the builds of `definitions`, whose plans have `relation_names`."""
+    """Return `record` with exactly the builds of `definitions`. The dataflow then has `relation_names`."""
     added = [item for build, item in definitions.items() if not record.has_build(build)]
     fills = {
         name: (NO_ROWS, NO_ROWS)
         for definition in added
         for name, build in definition.fill_builds.items()
-        if build > record.last_build
+        if build > record.last_build and not definition.is_excluded
     }
     return replace(
         record,
@@ -58,6 +68,8 @@ def set_builds(record: GroupRecord, definitions: Definitions, relation_names: Co
             if not item.is_shared_mirror
         },
         errors={build: item for build, item in record.errors.items() if build in definitions},
+        needs_step=record.needs_step or any(item.imports for item in added),
+        excluded_builds=_list_excluded_builds(definitions),
     )
 
 

@@ -28,6 +28,7 @@ class Builds:
         metadata_error: Why the metadata store accepts no writes. A commit only waits meanwhile.
         maintainers: By group.
         definitions: Those of all maintainers, by build.
+        failed_builds: By build, the error for which a view must be excluded from its group.
         catalog_lock: Held while the catalog is reconciled, and while a build commits its first version.
     """
 
@@ -41,6 +42,7 @@ class Builds:
     metadata_error: str | None = None
     maintainers: dict[int, "GroupMaintainer"] = field(default_factory=dict)
     definitions: dict[int, ViewDefinition] = field(default_factory=dict)
+    failed_builds: dict[int, str] = field(default_factory=dict)
     catalog_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     pacer: VersionPacer = field(default_factory=VersionPacer)
     _views_by_name: dict[str, list[ViewDefinition]] = field(default_factory=dict)

@@ -29,6 +29,7 @@ from crossfeed.cluster.coordinator.steps.scheduling import (
 from crossfeed.cluster.transport.messages import StepDone
 from crossfeed.config.pipeline import DEFAULT_STEP_MEMORY_BYTES
 from crossfeed.engine.joins.fill import ALL_ROWS
+from crossfeed.model.errors import DataError
 from crossfeed.model.hot_keys import advance_hot_keys
 from crossfeed.model.plan import Plan
 from crossfeed.model.row_errors import merge_errors
@@ -94,7 +95,7 @@ class VersionPlanner:
     def set_definitions(self, definitions: phases.Definitions) -> None:
         self.definitions = definitions
         self._views = [item for item in definitions.values() if not item.is_shared_mirror]
-        self.plans = tuple(item.plan for item in self._views)
+        self.plans = tuple(item.plan for item in self._views if not item.is_excluded)
         self.mirror_sets = {
             build: self.mirror_sets.get(build) or MirrorSet(item, self._builds)
             for build, item in definitions.items()
@@ -137,6 +138,11 @@ class VersionPlanner:
             ):
                 inputs.stop_causes[view.build] = cause
         return inputs
+
+    def list_failed_builds(self, error: DataError) -> list[int]:
+        """Return the views that need the operator which has raised `error`, unless all of them do."""
+        builds = [view.build for view in self._views if view.plan.view.name in error.output_names]
+        return builds if len(builds) < len(self.plans) else []
 
     def find_table_error(self, view: ViewDefinition) -> str | None:
         sets = filter(None, map(self.mirror_sets.get, view.mirror_sets))
@@ -187,7 +193,8 @@ class VersionPlanner:
         steps = _merge_steps(log_steps) + _merge_steps(chunk_steps)
         record = phases.set_mirror_sets(record, *scheduled_sets)
         stop_causes = dict(self._find_pair_errors(record, inputs)) | inputs.list_freeze_causes()
-        return PlannedVersion(steps or [PlannedStep()] * bool(record.fills), record, stop_causes)
+        needs_step = bool(record.fills) or record.needs_step
+        return PlannedVersion(steps or [PlannedStep()] * needs_step, record, stop_causes)
 
     def add_step_results(
         self, record: GroupRecord, step: PlannedStep, results: Sequence[StepDone]
@@ -201,6 +208,7 @@ class VersionPlanner:
             phases.set_mirror_sets(record, *changed_sets),
             hot_keys=advance_hot_keys(record.hot_keys, [result.hot_key_reports for result in results]),
             next_row_id=max(result.next_row_id for result in results),
+            needs_step=False,
             fills={
                 name: (after, min(result.watermarks[name] for result in results))
                 for name, (_, after) in record.fills.items()

@@ -1,0 +1,84 @@
+"""What one view of a group does to the others when it fails, joins or leaves. The tests run in order."""
+
+from collections import defaultdict
+
+import pytest
+
+from crossfeed.testbed.servers import PostgresServer
+from tests.system.rebuild.test_groups import LayeredShop
+
+VIEWS = {
+    "amounts": "SELECT id, amount FROM shop.orders",
+    "total": "SELECT sum(amount) AS total FROM shop.orders",
+    "balance": "SELECT sum(balance) AS balance FROM shop.orders",
+}
+
+
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("shop")
+    with PostgresServer(directory / "postgres") as server:
+        shop = LayeredShop(server.url, directory)
+        shop.execute(
+            """CREATE TABLE orders (id int PRIMARY KEY, customer_id int, amount int, balance numeric(38, 0));
+            INSERT INTO orders SELECT i, i % 60, i % 9, i FROM generate_series(1, 300) i"""
+        )
+        shop.views = dict(VIEWS)
+        shop.view_settings = defaultdict(lambda: 'group = "sales"')
+        shop.write_config()
+        with shop.pipeline:
+            shop.wait_until_exact()
+            yield shop
+
+
+def wait_until_grouped(shop):
+    sql = "SELECT view_name, group_name FROM crossfeed.views"
+    shop.pipeline.wait_for(lambda: dict(shop.pipeline.query(sql) or ()) == dict.fromkeys(shop.views, "sales"))
+    shop.update_orders()
+    shop.wait_until_exact()
+
+
+def test_dropped_view_is_never_fresh_behind_its_group(shop):
+    with shop.run_load():
+        for _ in range(3):
+            shop.set_views(**VIEWS, ids="SELECT id FROM shop.orders")
+            shop.pipeline.wait_for_status("ids", "fresh")
+            shop.set_views(**VIEWS)
+            shop.pipeline.wait_for(lambda: shop.read_rows("ids") is None)
+    shop.wait_until_exact()
+
+
+def test_failed_operator_stops_only_its_own_view(shop):
+    builds, rows = shop.pipeline.list_builds("total"), shop.read_rows("balance")
+    shop.execute("UPDATE orders SET balance = 9e37, amount = 100 WHERE id < 4")
+    shop.wait_until_exact("amounts", "total")
+    shop.pipeline.wait_for_status("balance", "stale", "38 digits")
+    for role in ("coordinator", "gateway"):
+        shop.pipeline.get_role_processes()[role][0].kill()
+    shop.update_orders()
+    shop.wait_until_exact("amounts", "total")
+    shop.pipeline.wait_for(lambda: shop.read_rows("balance") == rows)
+    shop.execute("UPDATE orders SET balance = 5 WHERE id < 4")
+    wait_until_grouped(shop)
+    assert shop.pipeline.list_builds("total") == builds
+
+
+def test_new_view_that_fails_during_its_fill_stops_no_other(shop):
+    shop.execute("UPDATE orders SET balance = 4e37 WHERE id = 1")
+    shop.wait_until_exact()
+    triple = " UNION ALL ".join(["SELECT balance FROM shop.orders"] * 3)
+    shop.set_views(**VIEWS, tripled=f"SELECT sum(balance) AS balance FROM ({triple}) t")
+    sql = "SELECT 1 FROM crossfeed.views WHERE view_name = 'tripled' AND strpos(message, '38 digits') > 0"
+    shop.pipeline.wait_for(lambda: shop.pipeline.query(sql))
+    shop.update_orders()
+    shop.wait_until_exact(*VIEWS)
+    shop.execute("UPDATE orders SET balance = 5 WHERE id = 1")
+    wait_until_grouped(shop)
+
+
+def test_view_that_constant_rows_drive_is_computed_while_the_sources_are_idle(shop):
+    sql = "SELECT s.id, o.amount FROM generate_series(1, {}) s(id) LEFT JOIN shop.orders o ON o.id = s.id"
+    shop.set_views(**VIEWS, first_five=sql.format(5))
+    shop.wait_until_exact()
+    shop.set_views(**shop.views, first_nine=sql.format(9))
+    shop.wait_until_exact()
