@@ -10,6 +10,7 @@ import pytest
 from crossfeed.serving.maintained import registry, results
 from crossfeed.serving.scan.deltas import compute_delta
 from crossfeed.serving.shortcuts import Shortcuts
+from crossfeed.serving.store.shared_memory import get_shared_heap
 from tests.serving.gateway import Gateway, apply_delta, build_keys, build_status, load_view
 
 ROWS_SQL = """
@@ -151,3 +152,12 @@ def test_rollup_applies_a_condition_that_needs_the_bounds_of_a_lifted_one(gatewa
         counts = [connection.execute(sql.format(number)).fetchone() for number in range(8)]
         gateway.context.shortcuts = Shortcuts(maintains_results=False)
         assert counts == [connection.execute(f"{sql.format(i)} LIMIT 1").fetchone() for i in range(8)]
+
+
+def test_result_is_kept_in_shared_memory(gateway):
+    """The writer would otherwise copy it for each lookup, and publish no version meanwhile."""
+    with gateway.connect() as connection:
+        warm_up(gateway, connection, "SELECT id, sum(quantity) FROM events GROUP BY 1")
+    [entry] = get_version(gateway).results._stored.values()
+    groups = entry.result.data[0]
+    assert None not in map(get_shared_heap().find_offset, [groups.keys, groups.buckets, *groups.columns])

@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 
 from crossfeed.serving.store.buffers import BufferPool
+from crossfeed.serving.store.shared_memory import share_value
 from crossfeed.serving.store.sharing import SharedObject, republish
 
 if TYPE_CHECKING:
@@ -163,6 +164,7 @@ class ResultRegistry(SharedObject):
 
     def store_result(self, result: StoredResult, is_new: bool) -> None:
         """Keep `result`, unless there is a later one or its memory has a better use."""
+        result = share_value(result)  # Each lookup would otherwise copy it, under the publisher's lock.
         with _lock:
             entry = self._entries.setdefault(result.entry_key, _Entry())
             if not is_new and (not entry.result or entry.result.sequence >= result.sequence):

@@ -12,11 +12,13 @@ import pickle
 import threading
 from collections import defaultdict, deque
 from functools import cache
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import DTypeLike
+
+ValueT = TypeVar("ValueT")
 
 MIN_SHARED_BYTES = 2048
 """A smaller array is private, and readers get copies."""
@@ -135,6 +137,11 @@ def share_array(array: pa.Array) -> pa.Array:
         for item in array.buffers()
     ):
         return array
+    return share_value(array)
+
+
+def share_value(value: ValueT) -> ValueT:
+    """Return a copy of `value` whose large buffers are in the shared heap."""
     buffers: list[pickle.PickleBuffer] = []
-    data = pickle.dumps(array, 5, buffer_callback=buffers.append)
+    data = pickle.dumps(value, 5, buffer_callback=buffers.append)
     return pickle.loads(data, buffers=map(share_buffer, buffers))
