@@ -192,11 +192,14 @@ def test_users_limit_spans_the_readers_and_the_excess_is_refused(shop, connectio
         assert connections[1].execute("SELECT count(*) FROM crossfeed.positions").fetchone()[0]
 
 
-def test_sigterm_lets_a_running_statement_end(shop, connections):
+@pytest.mark.parametrize("signals_process_group", [False, True])
+def test_sigterm_lets_a_running_statement_end(shop, connections, signals_process_group):
     busy, idle, _ = connections
     writer = shop.pipeline.get_role_processes()["gateway"][0]
+    children = [*writer.children(), *list_readers(shop)] if signals_process_group else []
     busy.pgconn.send_query(b"SELECT pg_sleep(3), 7")
-    writer.terminate()
+    for process in [*children, writer]:
+        process.terminate()
     assert busy.pgconn.get_result().get_value(0, 1) == b"7"
     with pytest.raises(psycopg.errors.AdminShutdown):
         idle.execute("SELECT 1")

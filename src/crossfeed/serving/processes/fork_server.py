@@ -53,6 +53,8 @@ def _fork_process(name: str, run: Callable[[], None], parent_socket: socket.sock
     if os.fork():
         return
     try:
+        # A service manager signals all processes. The writer drains the sessions, and its exit kills these.
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
         parent_socket.close()
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         ctypes.CDLL(None).prctl(_PR_SET_NAME, name.encode())
