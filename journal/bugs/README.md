@@ -330,6 +330,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [UNPIVOT of a checked call failed](serving/query-unpivot-of-a-checked-call.md)
 - [A stable call of invalid constants failed in a branch that no row takes](serving/query-untaken-stable-call.md)
 - [A RANGE frame of months had other rows than PostgreSQL's](serving/range-frame-of-months.md)
+- [Three faults of reader processes and their shared state](serving/readers-and-shared-results.md)
 - [A removed view was still served at an earlier version](serving/removed-view-moves-backward.md)
 - [STOP-1: renaming a view by case ended the gateways](serving/rename-by-case.md)
 - [STOP-35: repeated arguments counted against the limit](serving/repeated-function-arguments.md)

@@ -223,6 +223,36 @@ def test_copy_in_the_bucket_starts_a_node_but_is_never_served_as_it_is(gateway, 
     assert fetch_rows(gateway, "a") == [([4],)]
 
 
+def test_group_member_that_is_reloaded_from_the_copy_is_not_shown_before_it_catches_up(
+    gateway, storage, monkeypatch
+):
+    def read_record():
+        return read_view_snapshot(storage.metadata).records[1]
+
+    def start_follower():
+        follower = build_follower.BuildFollower(gateway.database, storage.objects, read_record(), True)
+        assert any(follower.update_hidden_table() for _ in range(3))
+        return follower
+
+    monkeypatch.setattr(checkpoints, "_MIN_ROW_COUNT", 1)
+    gateway.database.copies_checkpoints, writer = True, Writer(storage, "a", 1)
+    writer.commit_values("[1]")
+    (uploader := start_follower()).expose_hidden_table()
+    uploader.update_served_table()
+    uploader.checkpoint._thread.join()
+    monkeypatch.setattr(checkpoints.StoreCheckpoint, "save_if_due", lambda *_: None)
+    writer.commit_values("[2]")
+    assert uploader.show_record(read_record())
+    restarted = start_follower()
+    writer.commit_values("[3]")
+    with monkeypatch.context() as patch:
+        patch.setattr(build_follower.TableReplica, "is_reload_faster", lambda *_: True)
+        restarted.show_record(read_record())
+    assert fetch_rows(gateway, "a") == [([2],)]
+    assert restarted.show_record(read_record())
+    assert fetch_rows(gateway, "a") == [([3],)]
+
+
 @pytest.mark.parametrize("is_damaged", [False, True])
 def test_restarted_node_continues_from_its_checkpoint_unless_that_is_damaged(
     gateway, storage, monkeypatch, is_damaged

@@ -101,7 +101,8 @@ class BuildFollower(BuildReports):
         if self._is_exposed:
             return self.update_served_table(record)
         self.update_hidden_table(record)
-        if self._replica and not self.errors.message:
+        # A table that was just restored from a checkpoint is at an earlier record.
+        if self._replica and self._replica.record == record and not self.errors.message:
             self.expose_hidden_table()
         return self._is_exposed
 
