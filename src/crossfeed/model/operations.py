@@ -31,7 +31,7 @@ class Accumulator(msgspec.Struct, frozen=True):
     |---|---|
     | `count` | The rows whose argument, if there is one, is not NULL |
     | `sum` | The sum of integers or decimals, with 38 digits, or of counts, as a BIGINT |
-    | `exact_sum` | The sum of finite doubles or of numbers in text form, as text with all of its digits |
+    | `exact_sum` | The sum of finite doubles, decimals or numbers in text form, as text with all digits |
     | `value` | The argument of the input's only row in the group, or NULL |
     """
 

@@ -187,3 +187,50 @@ def test_rule_does_not_apply(items, clauses):
     sql = "SELECT {} AS total FROM db.orders o JOIN db.rates r ON r.id = ref {}"
     assert has_lower_aggregate(plan_sql(sql.format("sum(amount * rate)", ""), tables))
     assert not has_lower_aggregate(plan_sql(sql.format(items, clauses), tables))
+
+
+@pytest.mark.parametrize("fact_count", [10, 10**8], ids=["one level", "two levels"])
+@pytest.mark.parametrize(
+    ("call", "join", "rate"),
+    [
+        ("sum(amount)", "JOIN", "(3, 1)"),
+        ("sum(amount * rate)", "JOIN", "(3, 1)"),
+        ("sum(amount * rate)", "LEFT JOIN", "(3, 1)"),
+        ("avg(amount * rate)", "JOIN", "(2, 0)"),
+        ("sum(rate * amount * o.id)", "JOIN", "(2, 0)"),
+        ("count(rate * amount * o.id)", "LEFT JOIN", "(3, 1)"),
+        ("sum(amount * (rate + 1) * rate)", "JOIN", "(2, -1)"),
+    ],
+)
+def test_overflow_that_only_the_lower_level_would_have_does_not_stop_the_view(call, join, rate, fact_count):
+    orders = "VALUES (1, 1, 5.25), (2, 2, '9e19'), (3, 2, '9e19'), (4, 1, NULL), (5, 1, -0.125)"
+    tables = LiteralTables(
+        orders=("id BIGINT; ref BIGINT; amount DECIMAL(38,18)", fact_count, orders),
+        rates=("id BIGINT; rate INTEGER", 2, f"VALUES (1, 3), {rate}"),
+    )
+    sql = f"SELECT {call} AS total FROM db.orders o {join} db.rates r ON r.id = ref"
+    cluster = tables.load_view(sql, worker_count=2)
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
+    tables.database.execute(
+        "UPDATE db.orders SET amount = amount / 2; UPDATE db.rates SET rate = rate * rate"
+    )
+    tables.database.execute("UPDATE db.orders SET amount = 7 WHERE ref = 2")
+    tables.upsert_tables(cluster)
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
+
+
+def test_lower_sum_of_over_38_digits_blocks_the_view_only_while_the_join_keeps_it():
+    tables = LiteralTables(
+        orders=(
+            "id BIGINT; ref BIGINT; amount DECIMAL(38,18)",
+            10**8,
+            "VALUES (1, 2, '9e19'), (2, 2, '9e19')",
+        ),
+        rates=("id BIGINT; rate INTEGER", 2, "VALUES (2, 1)"),
+    )
+    sql = "SELECT sum(amount * rate) AS total FROM db.orders JOIN db.rates r ON r.id = ref"
+    cluster = tables.load_view(sql)
+    assert has_lower_aggregate(cluster.plan) and "DECIMAL(38,18)" in cluster.errors.describe_blocking()
+    tables.database.execute("UPDATE db.orders SET ref = 1 WHERE id = 1")
+    tables.upsert_tables(cluster, "orders")
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql)

@@ -38,6 +38,10 @@ def compute_differences(
     assert values is not None
     if values.type == pa.float64():
         return _add_doubles(values, deleted_count, group_ids, group_count)
+    if pa.types.is_decimal(values.type) and result_type == pa.large_string():
+        wide_type = get_difference_type(values.type)
+        totals = add_differences([(values, group_ids)], group_count, wide_type, deleted_count)
+        return totals.cast(result_type)
     return add_differences([(values, group_ids)], group_count, result_type, deleted_count)
 
 

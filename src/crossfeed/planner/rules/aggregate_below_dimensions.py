@@ -6,13 +6,15 @@
 A lower group has the facts that agree in every column which the join, a condition or a key of the upper group
 reads. So they have the same matches, whatever the kind of join. Only integers and decimals are multiplied, in
 38 digits: a rounded product does not distribute. Lower groups keep their rows' errors, which therefore block
-the view only if the join keeps them.
+the view only if the join keeps them. For the same reason, neither a lower sum nor the product of one side's
+factors may overflow: the join can drop it, or multiply it by zero or NULL.
 """
 
 import math
 import re
 from collections.abc import Mapping, Sequence
 from contextlib import closing, suppress
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -34,11 +36,24 @@ MIN_FACT_ROW_COUNT = 1_000_000
 MAX_COMBINATION_COUNT = 10_000
 # Nearly every fact has its own value of such a type, and would have its own lower group.
 _MEASURE_TYPES = ("TIMESTAMP", "DECIMAL")
-_EXACT_TYPE_PATTERN = re.compile(r"U?(?:TINYINT|SMALLINT|INTEGER|BIGINT)|DECIMAL\(\d+,(\d+)\)")
+_EXACT_TYPE_PATTERN = re.compile(r"U?(?:TINYINT|SMALLINT|INTEGER|BIGINT)|DECIMAL\((\d+),(\d+)\)")
+_INTEGER_WIDTHS = {"TINYINT": 3, "SMALLINT": 5, "INTEGER": 10, "BIGINT": 19, "UBIGINT": 20}
+_MAX_WIDTH = 38
+# A lower group has fewer than 10 ** 10 facts. A wider argument has an `exact_sum`, which cannot overflow.
+_MAX_SUMMED_WIDTH = _MAX_WIDTH - 10
 
 
 class _NotDistributiveError(Exception):
     pass
+
+
+class _Factor(NamedTuple):
+    """`width` is the number of its digits, of which `scale` are decimal places."""
+
+    expression: Expression
+    type: str
+    width: int
+    scale: int
 
 
 def aggregate_below_dimensions(plan: Plan, row_counts: Mapping[str, int]) -> Plan:
@@ -97,10 +112,28 @@ def _combine_expressions(template: str, operands: Sequence[Expression]) -> Expre
     return Expression(template.format(*texts), arguments)
 
 
-def _multiply_factors(factors: Sequence[tuple[Expression, int]]) -> Expression:
-    """Each factor has its scale."""
-    template = " * ".join(f"CAST({{}} AS DECIMAL(38,{scale}))" for _, scale in factors)
-    return _combine_expressions(f"({template})", [factor for factor, _ in factors])
+def _is_too_wide_to_sum(sql_type: str) -> bool:
+    match = _EXACT_TYPE_PATTERN.fullmatch(sql_type)
+    return bool(match and int(match[1] or 0) > _MAX_SUMMED_WIDTH)
+
+
+def _create_factor(expression: Expression, sql_type: str) -> _Factor:
+    if not (match := _EXACT_TYPE_PATTERN.fullmatch(sql_type)):
+        raise _NotDistributiveError
+    width = match[1] or _INTEGER_WIDTHS.get(sql_type) or _INTEGER_WIDTHS[sql_type.removeprefix("U")]
+    return _Factor(expression, sql_type, int(width), int(match[2] or 0))
+
+
+def _multiply_factors(factors: Sequence[_Factor]) -> _Factor:
+    """Raises `_NotDistributiveError` if the product could overflow."""
+    if len(factors) == 1:
+        return factors[0]
+    width, scale = sum(item.width for item in factors), sum(item.scale for item in factors)
+    if width > _MAX_WIDTH:
+        raise _NotDistributiveError
+    template = " * ".join(f"CAST({{}} AS DECIMAL(38,{item.scale}))" for item in factors)
+    product = _combine_expressions(f"({template})", [item.expression for item in factors])
+    return _Factor(product, f"DECIMAL(38,{scale})", width, scale)
 
 
 class _AggregateSplitter:
@@ -240,6 +273,9 @@ class _AggregateSplitter:
     ) -> Expression:
         """Return what a joined lower group adds to `accumulator`, whose column is `result`."""
         if argument is None or not self._is_upper(argument.expression):
+            if argument and accumulator.function == "sum" and _is_too_wide_to_sum(argument.column.type):
+                digits = self._add_accumulator(Accumulator("exact_sum"), argument, "VARCHAR")
+                return _combine_expressions(f"CAST({{}} AS {result.type})", [digits])
             return self._add_accumulator(accumulator, argument, result.type)
         if accumulator.function == "exact_sum":
             raise _NotDistributiveError
@@ -249,45 +285,38 @@ class _AggregateSplitter:
             operands = [expression.map_arguments(self._convert_column), count]
             return _combine_expressions("CASE WHEN ({}) IS NOT NULL THEN {} END", operands)
         factors = self._list_factors(self._analyzer.parse_expression(expression), expression)
-        upper = [
-            (item.map_arguments(self._convert_column), scale)
-            for item, scale, _ in factors
-            if self._is_upper(item)
-        ]
-        lower = [factor for factor in factors if not self._is_upper(factor[0])]
-        scale = sum(scale for _, scale, _ in lower)
-        fact = Output(
-            Column("product", f"DECIMAL(38,{scale})"), _multiply_factors([item[:2] for item in lower])
-        )
-        fact = Output(Column("factor", lower[0][2]), lower[0][0]) if len(lower) == 1 else fact
+        upper = _multiply_factors([item for item in factors if self._is_upper(item.expression)])
+        multiplier = upper.expression.map_arguments(self._convert_column)
+        fact_factors = [item for item in factors if not self._is_upper(item.expression)]
+        lower = _multiply_factors(fact_factors) if fact_factors else None
+        fact = lower and Output(Column("factor", lower.type), lower.expression)
         if accumulator.function == "count":
-            count = self._add_accumulator(accumulator, fact if lower else None, "BIGINT")
-            return _combine_expressions(
-                "CASE WHEN {} IS NOT NULL THEN {} END", [_multiply_factors(upper), count]
-            )
-        if result.type != f"DECIMAL(38,{sum(scale for _, scale, _ in factors)})":
+            count = self._add_accumulator(accumulator, fact, "BIGINT")
+            return _combine_expressions("CASE WHEN ({}) IS NOT NULL THEN {} END", [multiplier, count])
+        scale = lower.scale if lower else 0
+        if result.type != f"DECIMAL(38,{scale + upper.scale})":
             raise _NotDistributiveError
-        if not lower:
-            return _multiply_factors(
-                [(self._add_accumulator(Accumulator("count"), None, "BIGINT"), 0), *upper]
-            )
-        return _multiply_factors(
-            [(self._add_accumulator(accumulator, fact, f"DECIMAL(38,{scale})"), scale), *upper]
-        )
+        if lower is None:
+            total = self._add_accumulator(Accumulator("count"), None, "BIGINT")
+        elif lower.width <= _MAX_SUMMED_WIDTH:
+            total = self._add_accumulator(accumulator, fact, f"DECIMAL(38,{scale})")
+        else:
+            digits = self._add_accumulator(Accumulator("exact_sum"), fact, "VARCHAR")
+            # The second test makes an error in the facts count for any multiplier.
+            template = "CASE WHEN ({0}) <> 0 THEN {1} WHEN {1} IS NOT NULL THEN '0' END"
+            total = _combine_expressions(template, [multiplier, digits])
+        template = f"(CAST({{}} AS DECIMAL(38,{scale})) * CAST({{}} AS DECIMAL(38,{upper.scale})))"
+        return _combine_expressions(template, [total, multiplier])
 
     def _reads_only_dimensions(self, expression: Expression) -> bool:
         return all(argument.input_index in self._dimensions for argument in expression.arguments)
 
-    def _list_factors(self, node: Node, expression: Expression) -> list[tuple[Expression, int, str]]:
-        """Return parts of `node` whose product it is, each of one side, with its scale and its type."""
-        part, sql_type = (
-            self._analyzer.extract_expression(node, expression),
-            self._analyzer.find_type(node, expression),
-        )
-        if not (match := _EXACT_TYPE_PATTERN.fullmatch(sql_type)):
-            raise _NotDistributiveError
+    def _list_factors(self, node: Node, expression: Expression) -> list[_Factor]:
+        """Return parts of `node` whose product it is, each of one side."""
+        part = self._analyzer.extract_expression(node, expression)
+        whole = _create_factor(part, self._analyzer.find_type(node, expression))
         if not self._is_upper(part) or self._reads_only_dimensions(part):
-            return [(part, int(match[1] or 0), sql_type)]
+            return [whole]
         if node["class"] == "FUNCTION" and node["function_name"] == "*":
             return [factor for item in list_operands(node) for factor in self._list_factors(item, expression)]
         raise _NotDistributiveError
