@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from crossfeed.model.changes import Changes
+from crossfeed.planner.rules import bucket_band_joins
 from tests.engine.literal_tables import LiteralTables, count_view_rows
 from tests.engine.local_cluster import LocalCluster
 from tests.engine.test_error_cells import set_errors
@@ -107,5 +108,25 @@ def test_key_guard_does_not_read_an_error_cell_in_an_untaken_branch(value):
         changes = Changes.from_rows(rows).conform_to(table)
         if table.name == "o" and "estimate" in table.value_names:
             changes = set_errors(changes, "estimate", np.ones(len(changes), np.bool_))
+        cluster.apply({(mirror.name, 0): changes})
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
+
+
+@pytest.mark.parametrize(
+    "has_buckets",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the bucket is a join key"))],
+)
+@pytest.mark.parametrize("table_name", ["o", "i"])
+def test_error_cell_in_a_band_does_not_block_without_a_match(table_name, has_buckets, monkeypatch):
+    monkeypatch.setattr(bucket_band_joins, "IS_ENABLED", has_buckets)
+    sql = "SELECT o.id FROM db.o JOIN db.i ON i.k = o.k AND i.month BETWEEN o.month - 1 AND o.month + 1"
+    tables = create_tables(10**6)
+    tables.database.execute(f"INSERT INTO db.{table_name} (id, k) VALUES (99, 99)")
+    descriptions = [replace(item, fallible_columns=frozenset(["month"])) for item in tables.descriptions]
+    cluster = LocalCluster(plan_sql(sql, descriptions), 2)
+    for mirror in cluster.plan.mirrors:
+        table = mirror.table
+        rows = tables.database.sql(f"FROM db.{table.name}").to_arrow_table().select(table.value_names)
+        changes = set_errors(Changes.from_rows(rows).conform_to(table), "month", rows["id"].to_numpy() == 99)
         cluster.apply({(mirror.name, 0): changes})
     assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
