@@ -6,6 +6,7 @@ import pytest
 
 from crossfeed.config.loader import load_config
 from crossfeed.storage.pipeline_storage import open_storage
+from crossfeed.storage.records import ShardId, read_capture_records
 from crossfeed.testbed.pipeline import Pipeline
 from tests.cli.support import execute_sql, fetch_view_rows, run_command, write_config
 from tests.waiting import wait_until
@@ -74,3 +75,27 @@ def test_incomplete_objects_give_a_reload_or_a_refusal(tmp_path, create_database
         pipeline.start()
         new_version, new_generation = insert_order(url, pipeline, 6)
         assert new_version > version and new_generation > generation
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_restore_keeps_a_view_dropped_and_its_source_released(tmp_path, create_database, has_backup):
+    """The objects of the view and of its source's log have been deleted."""
+    url = create_database()
+    sources = {"erp": url, "other": create_database()}
+    config_path = write_config(tmp_path, sources, VIEWS | {"others": "SELECT id FROM other.orders"})
+    with Pipeline(config_path, worker_count=1) as pipeline:
+        fetch_view_rows(pipeline, "others")
+        _, generation = insert_order(url, pipeline, 3)
+        assert pipeline.stop() == 0
+        backup = {path: path.read_bytes() for path in tmp_path.glob("data/metadata.sqlite3*") if has_backup}
+        write_config(tmp_path, sources, VIEWS)
+        assert run_command("drop", config_path, "--view", "others", "--yes").returncode == 0
+        delete_metadata(tmp_path)
+        for path, data in backup.items():
+            path.write_bytes(data)
+        output = run_command("restore", config_path, "--yes").stdout
+        assert "Restored" in output and "view others" not in output, output
+        record = read_capture_records(open_storage(load_config(config_path)).metadata)[ShardId("other", 0)]
+        assert record.checkpoint is None and record.first_generation > generation
+        pipeline.start()
+        assert insert_order(url, pipeline, 4)[1] == generation

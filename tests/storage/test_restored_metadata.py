@@ -8,6 +8,7 @@ import pytest
 
 from crossfeed.cluster.capture.retention import find_garbage
 from crossfeed.cluster.runtime.recovery import recover_if_outdated
+from crossfeed.config.pipeline import METADATA_FILE_NAME
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.history import (
     GENERATIONS_PER_ERA,
@@ -20,7 +21,8 @@ from crossfeed.storage.marker import check_marker
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.storage.records import ShardId, read_capture_records, read_catalog
+from crossfeed.storage.records import CATALOG_KEY, Catalog, ShardId, read_capture_records, read_catalog
+from crossfeed.storage.two_phase_store import TwoPhaseMetadataStore
 from tests.serving.gateway import store_record
 from tests.storage.test_marker import load_storage_config
 
@@ -129,3 +131,22 @@ def test_interrupted_recovery_is_finished_by_the_next_node(pipeline, monkeypatch
         PipelineGuard(open_storage(pipeline.config)).check_pipeline()
     PipelineGuard(storage := recover_if_outdated(open_storage(pipeline.config))).check_pipeline()
     assert storage.era == 1
+
+
+@pytest.mark.parametrize("has_last_commit", [False, True])
+def test_backup_with_the_last_commit_is_restored_without_a_reload(tmp_path, monkeypatch, has_last_commit):
+    """The revision file shows the loss of any write, such as the renewal of a lease in an idle pipeline."""
+    monkeypatch.setattr("crossfeed.cluster.runtime.recovery.LEASE_DURATION", 0)
+    config = load_storage_config(tmp_path, "data")
+    check_marker(storage := open_storage(config))
+    metadata = TwoPhaseMetadataStore(storage, "fence", 1)
+    store_record(metadata, CATALOG_KEY, Catalog(next_build=2))
+    with (
+        closing(sqlite3.connect(config.local_directory / METADATA_FILE_NAME)) as database,
+        closing(sqlite3.connect(":memory:")) as backup,
+    ):
+        database.backup(backup)
+        store_record(metadata, "leases/other" if has_last_commit else CATALOG_KEY, Catalog(next_build=2))
+        backup.backup(database)
+    restored = recover_if_outdated(open_storage(config))
+    assert restored.era == 0 and restored.first_epoch and read_catalog(restored.metadata).next_build == 2

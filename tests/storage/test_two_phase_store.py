@@ -188,3 +188,16 @@ def test_catalog_changes_while_the_object_store_is_full_and_is_copied_later(stor
     values = read_copied_values(storage.objects)
     assert values[CATALOG_KEY] == b"later" and KEY not in values
     assert metadata.get(UNCOPIED_CATALOG_KEY) is None
+
+
+@pytest.mark.parametrize("is_store_full", [False, True])
+def test_successor_copies_a_catalog_that_has_no_copy(storage, monkeypatch, is_store_full):
+    """Captures wait for that copy, so nothing else would make the successor commit."""
+    metadata = open_coordinator_store(storage, 1)
+    with monkeypatch.context() as patch:
+        if is_store_full:
+            patch.setattr(storage.objects, "put", Mock(side_effect=TransientError("no space left on device")))
+        metadata.commit_transaction({}, {CATALOG_KEY: b"later"})
+        open_coordinator_store(storage, 2)
+    wait_until(lambda: storage.metadata.get(UNCOPIED_CATALOG_KEY) is None, timeout=20)
+    assert read_copied_values(storage.objects)[CATALOG_KEY] == b"later"

@@ -6,6 +6,7 @@ anything is created in its source, and loses its checkpoint after that has been 
 record goes last, because it holds the id that is in the names of all slots, publications and objects.
 """
 
+import dataclasses
 import re
 import shutil
 from collections.abc import Callable, Collection, Sequence
@@ -24,7 +25,7 @@ from crossfeed.cluster.capture.url_files import UrlFiles
 from crossfeed.cluster.configuration.settings_check import SETTINGS_CHECK_KEY
 from crossfeed.cluster.coordinator.builds.upgrades import UPGRADE_REPAIRS_KEY
 from crossfeed.cluster.runtime.clock import CLOCK_KEY
-from crossfeed.cluster.runtime.lease import LEASE_PREFIX, check_leases_are_idle
+from crossfeed.cluster.runtime.lease import COORDINATOR_FENCE_KEY, LEASE_PREFIX, check_leases_are_idle
 from crossfeed.cluster.runtime.recovery import recover_if_outdated
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
@@ -42,6 +43,7 @@ from crossfeed.storage.file_lock import acquire_file_lock
 from crossfeed.storage.history import HISTORY_KEYS
 from crossfeed.storage.marker import has_object, list_lost_pipelines
 from crossfeed.storage.owned_record import OwnedRecord, read_record
+from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_id_file import delete_id_files, read_id_files
 from crossfeed.storage.pipeline_storage import (
     PipelineStorage,
@@ -49,6 +51,7 @@ from crossfeed.storage.pipeline_storage import (
     open_existing_storage,
     open_pipeline_objects,
 )
+from crossfeed.storage.record_copies import RecordCopier
 from crossfeed.storage.records import (
     CAPTURE_RECORD_PREFIX,
     CATALOG_KEY,
@@ -61,6 +64,7 @@ from crossfeed.storage.records import (
     read_view_snapshot,
 )
 from crossfeed.storage.serving_records import SERVING_PREFIX
+from crossfeed.storage.two_phase_store import TwoPhaseMetadataStore
 
 _STARTED_DROP_NAME = "drop-started"  # Identifies a lost pipeline once its reachable slots are gone.
 # Another pipeline's metadata.prefix may be below this one's, so only these keys are deleted.
@@ -117,7 +121,7 @@ def drop_stored_state(
         with suppress(TransientError):  # Outdated metadata may lack a shard that has a slot.
             recover_if_outdated(storage)
     else:
-        recover_if_outdated(storage)
+        storage = _open_copied_storage(recover_if_outdated(storage))
     _drop_views(config, storage, view_name)
     _release_shards(config, storage, _list_unread_shards(storage), abandoned_sources)
     if view_name is None:
@@ -199,6 +203,13 @@ def _resolve_view_name(config: Config, storage: PipelineStorage, name: str, stor
 def _check_stopped(config: Config, storage: PipelineStorage) -> None:
     acquire_file_lock(config.local_directory / "run.lock", "`crossfeed run`")
     check_leases_are_idle(storage.metadata)
+
+
+def _open_copied_storage(storage: PipelineStorage) -> PipelineStorage:
+    """Commit in the last coordinator's epoch, so that no restore returns a view whose objects are deleted."""
+    PipelineGuard(storage).check_pipeline()
+    epoch = read_record(storage.metadata, COORDINATOR_FENCE_KEY, int) or 0
+    return dataclasses.replace(storage, metadata=TwoPhaseMetadataStore(storage, COORDINATOR_FENCE_KEY, epoch))
 
 
 def _drop_views(config: Config, storage: PipelineStorage, view_name: str | None) -> None:
@@ -311,8 +322,10 @@ def _clear_capture_record(storage: PipelineStorage, shard_id: ShardId) -> None:
             abandon_log(record, "`crossfeed drop` has released the source") if record.checkpoint else record
         )
 
-    OwnedRecord.acquire(storage.metadata, shard_id.key, CaptureRecord, clear_record)
+    cleared = OwnedRecord.acquire(storage.metadata, shard_id.key, CaptureRecord, clear_record).value
     storage.objects.delete(storage.objects.list_names(shard_id.key))
+    with suppress(TransientError):  # A full store must not fail the drop.
+        RecordCopier(storage.objects, shard_id.key).write_copy(cleared.writer, cleared)
 
 
 def _delete_objects(config: Config, pipeline_id: str) -> None:

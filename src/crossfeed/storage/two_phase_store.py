@@ -104,6 +104,8 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
         self.object_store_error: str | None = None
         # The check has applied a commit that readers may have seen. Any other must not be applied later.
         self._fenced.delete(PREPARED_KEY)
+        if self.get(UNCOPIED_CATALOG_KEY):  # Captures wait for the copy, so no other commit may come.
+            self._schedule_copy()
 
     def commit_transaction(
         self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]
@@ -118,11 +120,7 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
             flag = {UNCOPIED_CATALOG_KEY: b"1"} if CATALOG_KEY in writes else {}
             return self._fenced.commit_transaction(expected_revisions, {**writes, **flag})
         finally:
-            with self._queue_lock:
-                self._uncopied_count += 1
-                if not self._is_copy_pending:
-                    threading.Thread(target=self._copy_records, daemon=True).start()
-                    self._is_copy_pending = True
+            self._schedule_copy()
 
     def delete_old_copies(self) -> None:
         """Keep the copies that have the values of this store's last commit, and all later ones."""
@@ -130,6 +128,13 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
             copies = list_history_copies(self._storage.objects)[:-_KEPT_COPY_COUNT]
             old_names = {name for record, name in copies if record < last_copy.record}
             self._storage.objects.delete(list(old_names.difference(last_copy.locations.values())))
+
+    def _schedule_copy(self) -> None:
+        with self._queue_lock:
+            self._uncopied_count += 1
+            if not self._is_copy_pending:
+                threading.Thread(target=self._copy_records, daemon=True).start()
+                self._is_copy_pending = True
 
     def _copy_records(self) -> None:
         """Commit empty transactions until a copy has all that was applied without one."""

@@ -99,7 +99,8 @@ def recover_if_outdated(storage: PipelineStorage) -> PipelineStorage:
         latest = read_history(storage.metadata, copy)  # A running node may have reported a later record.
         if latest.revision == state.revision and (lost_record := latest.lost_record):
             record = HistoryRecord(max(state.record.era, lost_record.era, copy.era) + 1)
-            if copy >= state.record and copy.increment_sequence() >= lost_record and copy.epoch:
+            # The application of the last copied commit has incremented the record once more.
+            if copy.increment_sequence() >= max(state.record, lost_record) and copy.epoch:
                 record = HistoryRecord(copy.era, *[copy.epoch + EPOCH_MARGIN] * 2)
             writes = {HISTORY_KEY: msgspec.msgpack.encode(record), OUTDATED_KEY: None, PREPARED_KEY: None}
             storage.metadata.commit_transaction({HISTORY_KEY: state.revision}, writes)
