@@ -1,7 +1,7 @@
 """Freezes the builds whose tables have been altered in their sources."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -24,13 +24,14 @@ def freeze_build(definition: ViewDefinition, mirror: Mirror, cause: str) -> View
 
 
 def freeze_altered_builds(
-    definitions: list[ViewDefinition], source: Source, is_blocked: bool
+    definitions: list[ViewDefinition], source: Source, is_blocked: bool, loaded_builds: Collection[int] = ()
 ) -> list[ViewDefinition]:
     """Invalidate the mirrors whose table in the shard `source` lacks their key or one of their columns.
 
     A table that cannot be described counts only if it blocks capture, since a MongoDB collection may be
     dropped and return. If none can, and the database holds no log for this pipeline, the URL or the
-    credentials are wrong, and nothing is invalidated.
+    credentials are wrong, and nothing is invalidated. Neither is a shared mirror in `loaded_builds`, which
+    `narrow_shared_mirrors` adapts to its importers.
     """
     shard_id = ShardId(source.context.source_name, source.context.shard)
     references = {
@@ -48,7 +49,7 @@ def freeze_altered_builds(
     is_own_database = bool(schemas) or (is_blocked and _holds_log(source))
     results = []
     for definition in definitions:
-        if definition.is_shared_mirror:  # `narrow_shared_mirrors` follows its importers.
+        if definition.is_shared_mirror and definition.build in loaded_builds:
             mirrors = definition.get_captured_mirrors(shard_id)
             actual = {item.name: schemas[item.table.name] for item in mirrors if item.table.name in schemas}
             results.append(update_source_types(definition, actual))
@@ -63,7 +64,7 @@ def freeze_altered_builds(
             elif name in errors and is_blocked:
                 definition = freeze_build(definition, mirror, errors[name])
         read_plan = replace(definition.plan, mirrors=tuple(definition.list_read_mirrors()))
-        for mirror, cause in find_retyped_mirrors(read_plan, actual):
+        for mirror, cause in () if definition.is_shared_mirror else find_retyped_mirrors(read_plan, actual):
             definition = freeze_build(definition, mirror, cause)
         actual = {name: table for name, table in actual.items() if name not in definition.invalid_mirrors}
         results.append(update_source_types(definition, actual))
@@ -74,7 +75,7 @@ def narrow_shared_mirrors(builds: Sequence[ViewDefinition], views: ViewSnapshot)
     """Stop capturing the columns of shared mirrors that no valid importer or pending copy needs.
 
     So a dropped or retyped column freezes only the views that read it. A mirror is frozen if it has no valid
-    importer, or if it loses one to a change of its table during its first load. So are then all of them.
+    importer, or if its table changes during its first load. So are then all of its importers.
     """
     needed: dict[int, set[str]] = defaultdict(set)
     causes: dict[int, str] = {}
@@ -84,6 +85,7 @@ def narrow_shared_mirrors(builds: Sequence[ViewDefinition], views: ViewSnapshot)
                 causes[build] = view.freeze_cause
             else:
                 needed[build].update(view.read_columns[name])
+    causes |= {item.build: item.freeze_cause for item in builds if item.is_shared_mirror and item.is_frozen}
     causes = {build: cause for build, cause in causes.items() if not views.is_published(build)} | {
         item.build: causes.get(item.build, "no view reads it")
         for item in builds

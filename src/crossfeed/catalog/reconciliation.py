@@ -71,10 +71,10 @@ class _Reconciliation:
         self._planning_errors: dict[str, str] = {}
         self._definitions = []
         self._outdated_builds: set[int] = set()
+        self._loaded_mirrors = set(filter(stored.is_published, stored.mirror_records))
         for definition in stored.catalog.list_builds():
-            for mirror in (
-                () if definition.is_shared_mirror else find_reconfigured_mirrors(config, definition)
-            ):
+            is_loaded_mirror = definition.build in self._loaded_mirrors
+            for mirror in () if is_loaded_mirror else find_reconfigured_mirrors(config, definition):
                 cause = f"the configuration of table {mirror.table.label} has changed"
                 definition = freeze_build(definition, mirror, cause)
             self._definitions.append(definition)
@@ -117,7 +117,7 @@ class _Reconciliation:
             if shard_id in merge_tables(self._definitions):
                 source = self._sources.create_source(shard_id)
                 self._definitions = freeze_altered_builds(
-                    self._definitions, source, shard_id in blocked_shards
+                    self._definitions, source, shard_id in blocked_shards, self._loaded_mirrors
                 )
         self._definitions = narrow_shared_mirrors(self._definitions, self._stored)
         self._plan_missing_builds()

@@ -82,3 +82,19 @@ def test_view_that_constant_rows_drive_is_computed_while_the_sources_are_idle(sh
     shop.wait_until_exact()
     shop.set_views(**shop.views, first_nine=sql.format(9))
     shop.wait_until_exact()
+
+
+def test_loading_mirror_loses_a_column_that_only_a_dropped_view_has_read(shop):
+    shop.execute(
+        """CREATE TABLE returns (id int PRIMARY KEY, quantity int, note text);
+        INSERT INTO returns SELECT i, i % 4, 'note' FROM generate_series(1, 100) i"""
+    )
+    views = VIEWS | {"quantities": "SELECT id, quantity FROM shop.returns"}
+    with shop.pipeline.pause_role("worker"):
+        shop.set_views(**views, notes="SELECT id, note FROM shop.returns")
+        shop.pipeline.wait_for(lambda: shop.pipeline.list_builds("notes"))
+        shop.set_views(**views)
+        shop.pipeline.wait_for(lambda: not shop.pipeline.list_builds("notes"))
+        shop.execute("ALTER TABLE returns DROP COLUMN note; DELETE FROM returns WHERE id = 1")
+        shop.pipeline.wait_for(lambda: "returns" in shop.pipeline.read_capture("shop").table_gaps)
+    shop.wait_until_exact()
