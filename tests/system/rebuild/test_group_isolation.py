@@ -96,5 +96,5 @@ def test_loading_mirror_loses_a_column_that_only_a_dropped_view_has_read(shop):
         shop.set_views(**views)
         shop.pipeline.wait_for(lambda: not shop.pipeline.list_builds("notes"))
         shop.execute("ALTER TABLE returns DROP COLUMN note; DELETE FROM returns WHERE id = 1")
-        shop.pipeline.wait_for(lambda: "returns" in shop.pipeline.read_capture("shop").table_gaps)
+        shop.pipeline.wait_for(lambda: "has no column 'note'" in shop.pipeline.log_path.read_text())
     shop.wait_until_exact()
