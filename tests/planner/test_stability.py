@@ -4,6 +4,7 @@ If a release of DuckDB changes one of `RECORDED_RESULTS`, a delete no longer und
 construct from `planner/stability.py`, and mark the stored plans that use it as outdated.
 """
 
+import duckdb
 import pytest
 
 from crossfeed.model.private_database import open_private_database
@@ -52,6 +53,24 @@ RECORDED_RESULTS = {
 def test_result_equals_the_recorded_one(sql, expected):
     with open_private_database() as database:
         assert database.sql(f"SELECT ({sql})::VARCHAR FROM ({ARGUMENTS})").fetchall() == [(expected,)]
+
+
+@pytest.mark.parametrize(
+    ("valid", "invalid", "other"),
+    [
+        ("1::DECIMAL(38,0)", "'1e37'", "2::DECIMAL(38,10)"),
+        ("'1'", "'x'", "2"),
+        ("DATE '2020-01-01'", "'5000000-01-01'", "TIMESTAMP '2021-01-01'"),
+    ],
+)
+def test_implicit_cast_under_or_fails_in_a_large_batch_too(valid, invalid, other):
+    """DuckDB tries another order of operands after 25 vectors, unless it knows that one of them can fail."""
+    rows = f"SELECT if(range = 60000, {invalid}, {valid}) AS x, {other} AS y, true AS b FROM range(70000)"
+    with open_private_database() as database:
+        relation = database.from_arrow(database.sql(rows).to_arrow_table().combine_chunks())
+        assert relation.project("CASE WHEN b OR x = y THEN 1 END").to_arrow_table().num_rows == 70000
+        with pytest.raises(duckdb.ConversionException):
+            relation.project("CASE WHEN x = y OR b THEN 1 END").to_arrow_table()
 
 
 def test_each_stable_function_has_a_recorded_result():

@@ -35,3 +35,6 @@ as pruning columns do, but the rows are partitioned by their bucket. `test_error
 - The existing tests of groups and errors, with a step's memory at 2,500 bytes and no threshold for two levels.
 - 18 views over `citext`, enums, `char(n)` and plain `numeric` in frames, grouping sets, bands and two levels, against PostgreSQL on a running pipeline with
   `step_memory_bytes = 65536` and a killed worker. One differed only by DuckDB's order of NULL under `DESC`.
+- Two levels over `lookup` mirrors: 33 random views through repairs, evictions and moves of the access path.
+- The suspicion that an implicit cast under `OR` fails for a delete but not for its insert. DuckDB keeps the written order if an operand can throw, which it knew of all
+  ten pairs of types that were tried, at ten positions in batches of up to 400,000 rows. `test_implicit_cast_under_or_fails_in_a_large_batch_too` records that.
