@@ -20,7 +20,12 @@ The rule no longer applies if several factors of one side have over 38 digits by
 
 What remains: a joined lower group of over 38 digits blocks the view even if other groups would cancel it. DuckDB's own sum depends on the order of the rows in the same way.
 
-Tests: the last two of `tests/engine/operators/test_lower_aggregates.py`.
+Tests: `test_overflow_that_only_the_lower_level_would_have_does_not_stop_the_view`, and the one after it.
+
+## Open: `verify` and a row's product that overflows
+
+Two levels give the exact sum where `INTEGER * INTEGER` overflows for one row, as the manual says. `verify` runs the written SQL, takes that product as NULL, and reports a difference.
+Applying the rule only where the types exclude an overflow would lose it for every product of integers. `test_verification_accepts_a_product_of_38_digits` is expected to fail.
 
 ## Open: an error cell in a band's column
 
@@ -38,3 +43,5 @@ as pruning columns do, but the rows are partitioned by their bucket. `test_error
 - Two levels over `lookup` mirrors: 33 random views through repairs, evictions and moves of the access path.
 - The suspicion that an implicit cast under `OR` fails for a delete but not for its insert. DuckDB keeps the written order if an operand can throw, which it knew of all
   ten pairs of types that were tried, at ten positions in batches of up to 400,000 rows. `test_implicit_cast_under_or_fails_in_a_large_batch_too` records that.
+- 6,500 expressions over decimals of random widths and scales: the 15,000 results that came from NumPy had DuckDB's bits and types.
+- On a running pipeline: the rebuild into two levels as a table grew past a million rows under load, and a dropped column that a shared stage carries for another view.
