@@ -13,7 +13,9 @@ UNIT_TESTS := tests/columnar tests/planner tests/engine tests/serving/store/test
 
 install: $(INSTALL_STAMP)
 
+# With PYTHONDONTWRITEBYTECODE, as in many images, each node would compile the sources: a quarter of its start.
 test: install
+	$(BIN)/python -m compileall -q -j 0 src
 	$(BIN)/python -m tests.compile_kernels
 	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder -ra --durations 15
 
