@@ -6,6 +6,7 @@ from crossfeed.model.errors import DataError
 from tests.engine.literal_tables import LiteralTables
 
 FIRST_ROWS = "(SELECT DISTINCT ON (k) k, text FROM db.t ORDER BY k, rank)"
+NO_ORIGIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stored rows have no origin")
 
 
 @pytest.mark.parametrize(
@@ -31,17 +32,24 @@ def test_error_after_a_ranking_names_the_table_and_the_key(clauses):
     assert (error.table, error.key) == ("db.t", "id = 7")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stored rows have no origin")
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT max(text)::INT AS n FROM db.t GROUP BY id",
-        "SELECT text::INT AS n FROM (FROM db.t UNION ALL FROM db.u)",
-        "SELECT item::INT AS n FROM db.t, unnest([text]) items(item)",
+        pytest.param("SELECT max(text)::INT AS n FROM db.t GROUP BY id", marks=NO_ORIGIN),
+        pytest.param("SELECT text::INT AS n FROM (FROM db.t UNION ALL FROM db.u)", marks=NO_ORIGIN),
+        pytest.param("SELECT item::INT AS n FROM db.t, unnest([text]) items(item)", marks=NO_ORIGIN),
         "SELECT id FROM db.t WHERE EXISTS (FROM db.u WHERE u.k = t.k AND u.id < t.text::INT)",
         "SELECT id FROM db.u WHERE EXISTS (FROM db.t WHERE u.k = t.k AND u.id < t.text::INT)",
+        pytest.param(
+            "SELECT id FROM db.t WHERE EXISTS (FROM db.u WHERE u.k = t.k AND u.id <> t.text::INT)",
+            marks=NO_ORIGIN,
+        ),
+        pytest.param(
+            "SELECT id FROM db.u WHERE EXISTS (FROM db.t WHERE u.k = t.k AND u.id <> t.text::INT)",
+            marks=NO_ORIGIN,
+        ),
     ],
-    ids=["group", "union", "unnest", "outer-row", "subquery-row"],
+    ids=["group", "union", "unnest", "as-of-outer-row", "as-of-subquery-row", "outer-row", "subquery-row"],
 )
 def test_error_in_a_derived_row_names_the_table_and_the_key(sql):
     columns = "id BIGINT; k BIGINT; text VARCHAR"
