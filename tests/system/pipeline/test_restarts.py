@@ -4,6 +4,7 @@ import subprocess
 import sys
 
 import pytest
+import valkey
 
 from crossfeed.config.loader import load_config
 from crossfeed.storage.manifest import read_manifest
@@ -13,6 +14,7 @@ from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.pipeline import Pipeline
+from tests.sources.valkey.support import count_calls
 from tests.system.pipeline.checks import SampleLog
 from tests.waiting import wait_for_exit, wait_until
 
@@ -26,7 +28,7 @@ def environment():
 
 @pytest.fixture
 def large_environment():
-    """Idle capture receives up to 1 KB/s, so the backfill must be larger than minutes of that."""
+    """Idle capture receives up to 2.5 KB/s, so the backfill must be larger than minutes of that."""
     with FreightEnvironment(FreightSize(orders=100_000, shipments=40_000)) as environment:
         environment.write_config()
         yield environment
@@ -36,19 +38,31 @@ def count_egress(environment):
     return {name: proxy.get_byte_counts().from_server for name, [proxy] in environment.proxies.items()}
 
 
+def read_valkey_counters(environment):
+    """Return the number of scanned pages, and the bytes that replication has sent."""
+    with valkey.from_url(environment.servers["crm"][0].url) as client:
+        return count_calls(client, "scan"), client.info("stats")["total_net_repl_output_bytes"]
+
+
 def test_restart_with_another_worker_count_reads_no_rows_again(large_environment):
     environment = large_environment
     with Pipeline(environment.config_path, worker_count=2) as pipeline:
         before = SampleLog(environment, pipeline).read_view("freight")
     backfill_bytes = count_egress(environment)
+    scan_count_before, replicated_bytes_before = read_valkey_counters(environment)
     with Pipeline(environment.config_path, worker_count=3) as pipeline:
         log = SampleLog(environment, pipeline)
         assert log.read_view("freight").rows == before.rows
         with environment.create_load(LoadRates(10, 5, 2, 1, 1), duration_seconds=2) as load:
             load.wait_until_finished()
         log.check_all()
-    for source, byte_count in count_egress(environment).items():
-        assert byte_count - backfill_bytes[source] < backfill_bytes[source] / 3, source
+    restart_bytes = {name: count - backfill_bytes[name] for name, count in count_egress(environment).items()}
+    # One minute of Valkey's replies to INFO is as large as its backfill, so they are excluded.
+    scan_count, replicated_bytes = read_valkey_counters(environment)
+    assert scan_count == scan_count_before > 0
+    restart_bytes["crm"] = replicated_bytes - replicated_bytes_before
+    for source, byte_count in restart_bytes.items():
+        assert byte_count < backfill_bytes[source] / 3, source
 
 
 def test_each_role_and_then_every_process_is_killed_under_load(environment):
