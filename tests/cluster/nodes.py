@@ -40,9 +40,9 @@ class NodeCluster(ExitStack):
         sections = (f"[views.{name}]\nsql = {json.dumps(sql)}\n" for name, sql in views.items())
         return "".join([self._settings, *sources, *sections])
 
-    def start_node(self, role, views, *options):
+    def start_node(self, role, views, *options, settings=""):
         directory = self.directory / f"{role}-{len(self.nodes)}"
-        node = CrossfeedNode(directory, ENTRY_POINT, self.format_config(views), role, options)
+        node = CrossfeedNode(directory, ENTRY_POINT, self.format_config(views) + settings, role, options)
         self.nodes.append(node)
         self.callback(node.kill)
         node.launch()

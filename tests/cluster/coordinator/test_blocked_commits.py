@@ -14,6 +14,7 @@ from crossfeed.storage.history import PREPARED_KEY
 from crossfeed.storage.records import read_view_snapshot
 from crossfeed.storage.serving_records import DIRECTORY_KEY, SERVING_PREFIX
 from crossfeed.testbed.servers import EtcdCluster
+from tests.background import run_repeatedly
 from tests.cli.support import execute_sql
 from tests.cluster.full_bucket import BucketProxy
 from tests.cluster.nodes import NodeCluster
@@ -133,3 +134,33 @@ def test_node_restarts_while_a_served_record_waits(cluster, bucket, role):
     node.kill()
     node.launch()
     wait_until(lambda: can_query(cluster), timeout=30)
+
+
+def test_new_view_is_published_while_every_commit_outlasts_the_version_interval(cluster, bucket):
+    """Each version then has a pipelined successor. The new view's copied rows trail the log at first."""
+
+    def delay_history_copy(path):
+        time.sleep(0.5 if "/history/" in path else 0)
+
+    def update_row():
+        connection.execute("UPDATE orders SET amount = amount + 1")
+
+    views = {"amounts": "FROM east.orders"}
+    cluster.coordinator = cluster.start_node("coordinator", views, "--workers", "1")
+    cluster.gateway = cluster.start_node("gateway", views)
+    cluster.start_node("worker", views)
+    cluster.start_node("compactor", views)
+    # Short batches give every successor a new segment.
+    settings = "[cluster]\nversion_interval_seconds = 0.02\n"
+    cluster.start_node("capture", views, "--source", "east", settings=settings)
+    cluster.wait_for_rows("amounts", [(1, 10), (2, 20)])
+    bucket.rejects_write = delay_history_copy
+    with (
+        psycopg.connect(cluster.sources["east"], autocommit=True) as connection,
+        run_repeatedly(update_row, 0.01),
+    ):
+        cluster.write_file(
+            cluster.coordinator, views | {"ids": "SELECT id, amount + 1 AS n FROM east.orders"}
+        )
+        cluster.reload_node(cluster.coordinator)
+        wait_until(lambda: can_query(cluster), timeout=60)

@@ -431,6 +431,8 @@ class GroupMaintainer:
         """Plan the version after the uncommitted `parent`, if it only follows the logs."""
         if self._is_loading() or self._state.is_consolidating or self._builds.queue.is_full():
             return None
+        if phases.list_publishable_builds(parent, self.planner.definitions, stop_causes):
+            return None  # `_publish_builds` needs a version without a successor.
         inputs = self.planner.read_inputs()
         if (inputs.stop_causes, inputs.paused_builds) != (stop_causes, self._paused_builds):
             return None
