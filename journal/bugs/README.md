@@ -43,6 +43,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A deposed coordinator never became a standby again](cluster/deposed-coordinator-ignores-cancellation.md)
 - [ROW-12: one schema's views never learned an enum value](cluster/enum-in-second-schema.md)
 - [A mirror whose lookups outran the history was widened only by chance](cluster/expired-history-reported-late.md)
+- [Faults of views that fail in, join or leave a group](cluster/groups-under-test.md)
 - [Leads about the cluster and the storage](cluster/leads-cluster-and-storage.md)
 - [STOP-10 and LIMIT-8: a lookup that could not succeed stopped the whole view](cluster/locked-table-stops-view.md)
 - [ANS-8: a new coordinator without query nodes left the views fresh](cluster/no-query-node.md)

@@ -35,7 +35,7 @@ as pruning columns do, but the rows are partitioned by their bucket. `test_error
 
 ## Tried without a find
 
-- 290 random views in groups, with 1,500 versions compared with DuckDB and with the plan that stores its rows: 61 with two levels; overflows, infinities, error cells, fills,
+- 580 random views in groups, with 3,000 versions compared with DuckDB, and those with errors also with the plan that stores its rows: 138 with two levels; overflows, infinities, error cells, fills,
   hot keys, rollbacks and resizes, with batches of a few rows.
 - The existing tests of groups and errors, with a step's memory at 2,500 bytes and no threshold for two levels.
 - 18 views over `citext`, enums, `char(n)` and plain `numeric` in frames, grouping sets, bands and two levels, against PostgreSQL on a running pipeline with
