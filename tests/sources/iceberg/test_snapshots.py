@@ -168,6 +168,34 @@ def test_only_changed_files_are_read(warehouse):
         assert len(follow_state(replica)) == 29
 
 
+@pytest.mark.parametrize("expires_parent", [False, True])
+def test_compaction_after_an_empty_table_adds_its_rows(warehouse, expires_parent):
+    """PyIceberg removes the id of an expired parent, so such a snapshot looks like a table's first."""
+    table = warehouse.create_table()
+    with warehouse.open_replica() as replica:
+        replica.backfill()
+        data = write_rows(table, build_items([1, 2]))
+        warehouse.commit_files(table, [data], operation="append")
+        parent_id = table.current_snapshot().snapshot_id
+        warehouse.commit_files(table, [write_rows(table, build_items([1, 2]))], [data.file_path], "replace")
+        if expires_parent:
+            table.maintenance.expire_snapshots().by_id(parent_id).commit()
+        assert set(follow_state(replica)) == {1, 2}
+
+
+@pytest.mark.parametrize("keys", [[2], [1, 2]])
+def test_compaction_that_overtakes_an_equality_delete_is_compared(warehouse, keys):
+    """A delete does not apply to a rewritten file that has a later sequence number."""
+    table = warehouse.create_table()
+    data = write_rows(table, build_items([1, 2]))
+    warehouse.commit_files(table, [data])
+    warehouse.commit_files(table, [write_rows(table, pa.table({"id": [1]}), EQUALITY)])
+    with warehouse.open_replica() as replica:
+        replica.backfill()
+        warehouse.commit_files(table, [write_rows(table, build_items(keys))], [data.file_path], "replace")
+        assert set(follow_state(replica)) == set(scan_state(warehouse)) == set(keys)
+
+
 @pytest.mark.parametrize("removed", ["manifest_list", "data"])
 def test_expired_snapshot_is_a_gap_in_its_table(warehouse, removed):
     table = warehouse.create_table()

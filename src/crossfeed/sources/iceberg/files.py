@@ -108,19 +108,30 @@ class FileReader:
     ) -> Iterator[tuple[pa.Table, np.ndarray]]:
         """Yield the rows that `new` gains with the weight 1, and those that it loses with -1."""
         old_files, new_files = set(old.data_files.values()), set(new.data_files.values())
-        changed_deletes = DeleteIndex(old.delete_files ^ new.delete_files)
-        kept_files = old_files & new_files if old.delete_files != new.delete_files else set()
-        changed_files = (old_files ^ new_files) | {
-            file for file in kept_files if self._select_matching(file, changed_deletes.list_deletes(file))
-        }
         return read_ahead(
             self._read_weighted_rows(
                 file,
                 table,
                 [files if file in listed else None for files, listed in ((old, old_files), (new, new_files))],
             )
-            for file in changed_files
+            for file in self._list_changed_files(old, new)
         )
+
+    def has_changed_equality_deletes(self, old: FileSet, new: FileSet) -> bool:
+        """Return whether an equality delete of `old` may apply to a data file that differs in `new`."""
+        return any(
+            _is_equality_delete(item)
+            for file in self._list_changed_files(old, new)
+            for item in self._select_matching(file, old.deletes.list_deletes(file))
+        )
+
+    def _list_changed_files(self, old: FileSet, new: FileSet) -> set[ContentFile]:
+        old_files, new_files = set(old.data_files.values()), set(new.data_files.values())
+        changed_deletes = DeleteIndex(old.delete_files ^ new.delete_files)
+        kept_files = old_files & new_files if old.delete_files != new.delete_files else set()
+        return (old_files ^ new_files) | {
+            file for file in kept_files if self._select_matching(file, changed_deletes.list_deletes(file))
+        }
 
     def _read_weighted_rows(
         self, file: ContentFile, table: TableSchema, file_sets: Sequence[FileSet | None]

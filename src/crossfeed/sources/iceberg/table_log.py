@@ -110,19 +110,22 @@ class TableLog:
             functools.partial(reader.scan_rows, files),
         )
         gap_cause = old and _find_discontinuity(source.label, old, cursor)
-        # A compaction keeps the rows, and its inputs need not be read.
+        # A compaction keeps the rows, and its inputs need not be read, unless it has changed which
+        # equality deletes apply. A snapshot also has no parent id if its parent has expired.
         is_compaction = bool(
             old
             and snapshot
             and snapshot.summary
             and snapshot.summary.operation == Operation.REPLACE
+            and snapshot.parent_snapshot_id is not None
             and snapshot.parent_snapshot_id == old.snapshot_id
         )
-        if old and not gap_cause and not is_compaction and old.manifest_list != cursor.manifest_list:
+        if old and not gap_cause and old.manifest_list != cursor.manifest_list:
             try:
                 with source.catalog.translate_errors():
                     old_files = self.files or FileSet(source, old.manifest_list, files)
-                    yield from consolidate_feed(table, reader.read_feed(old_files, files, table), keys)
+                    if not is_compaction or reader.has_changed_equality_deletes(old_files, files):
+                        yield from consolidate_feed(table, reader.read_feed(old_files, files, table), keys)
             except MissingFileError as error:
                 gap_cause = error.message
         if gap_cause or not old:
