@@ -122,6 +122,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 ## mysql
 
 - [A column that was dropped and added again elsewhere shifted the captured ones](mysql/moved-column.md)
+- [MySQL: statements that the log reader misclassified](mysql/statements-in-comments.md)
 
 ## operations
 
@@ -472,5 +473,6 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [The position of a view that was edited to another Delta table decreased](warehouses/delta-view-edited-to-another-table.md) *(superseded in part)*
 - [DOC-2: the manual disagreed on dropped ClickHouse and Delta tables](warehouses/dropped-warehouse-tables.md)
 - [A Delta view's generation differed from its export's, and fell after a cluster's upgrade](warehouses/generation-after-a-rename-or-an-upgrade.md)
+- [Iceberg: the shortcut for compactions skipped changes](warehouses/iceberg-compaction-shortcut.md)
 - [Many maps with a repeated key held up their source for minutes](warehouses/many-error-cells-stall-source.md)
 - [STOP-2: a map with a repeated key stopped a Delta or ClickHouse source](warehouses/map-duplicate-key.md)

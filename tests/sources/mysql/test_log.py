@@ -51,6 +51,7 @@ def test_large_transaction_is_split_into_batches_without_a_checkpoint(database, 
     [
         "TRUNCATE items",
         "/* tool */ truncate table `{name}`.`items`",
+        "--\n-- Reset\n--\nTRUNCATE items",
         "ALTER TABLE items ADD added text COMMENT 'é, DROP amount'",
         "ALTER TABLE items ADD COLUMN added int DEFAULT 5 FIRST, ADD `b` int AFTER id, DROP unread",
         "ALTER TABLE items ADD INDEX (amount), ALTER amount SET DEFAULT 4, ALGORITHM = COPY",
@@ -96,6 +97,54 @@ def test_other_change_is_a_gap_in_its_table_only(database, replica, statement):
     replica.backfill()
     database.execute("INSERT INTO items (id, amount, note) VALUES (3, 4, 'c')")
     database.assert_matches(replica)
+
+
+@pytest.mark.parametrize(
+    ("statement", "needs_mariadb"),
+    [
+        ("--\nALTER TABLE items MODIFY amount int FIRST", False),
+        ("ALTER TABLE items ADD INDEX (amount) --\n, MODIFY amount int FIRST", False),
+        ("/*!*/ ALTER TABLE items MODIFY amount int FIRST", False),
+        ("/*M!999999 GRANT */ ALTER TABLE items MODIFY amount int FIRST", False),
+        ("SET STATEMENT lock_wait_timeout = 5 FOR ALTER TABLE items MODIFY amount int FIRST", True),
+    ],
+)
+def test_ddl_with_a_prefix_or_comment_invalidates_the_layout(database, replica, statement, needs_mariadb):
+    if needs_mariadb and not database.is_mariadb:
+        pytest.skip("the syntax is MariaDB's")
+    database.execute(statement)
+    assert "items" in read_events(replica)[0]
+    replica.backfill()
+    database.execute("INSERT INTO items (unread, id, amount) VALUES (5, 3, 4)")
+    database.assert_matches(replica)
+
+
+def test_analyzed_write_in_statement_format_is_a_gap(database, replica):
+    if not database.is_mariadb:
+        pytest.skip("the syntax is MariaDB's")
+    database.execute("SET binlog_format = 'STATEMENT'", "ANALYZE DELETE FROM items WHERE id = 1")
+    assert set(read_events(replica)[0]) == {"items", "others"}
+
+
+def test_copy_that_recomputes_a_generated_column_is_a_gap(database):
+    database.execute(
+        "SET time_zone = '+00:00'",
+        "CREATE TABLE items (id int PRIMARY KEY, paid_at timestamp NULL, day date AS (date(paid_at)) STORED)",
+        "INSERT INTO items (id, paid_at) VALUES (1, '2020-01-01 23:00:00')",
+    )
+    with database.open_replica("items", columns=["day"]) as replica:
+        replica.backfill()
+        database.execute("SET time_zone = '+03:00'", "ALTER TABLE items ADD added int, ALGORITHM = COPY")
+        assert database.query("SELECT dayofmonth(day) FROM items") == [(2,)]
+        assert set(read_events(replica)[0]) == {"items"}
+
+
+def test_table_in_a_named_tablespace_is_captured(database):
+    database.execute("CREATE TABLE items (id int PRIMARY KEY) TABLESPACE innodb_system")
+    with database.open_replica("items") as replica:
+        replica.backfill()
+        database.execute("INSERT INTO items VALUES (1)")
+        database.assert_matches(replica)
 
 
 def test_rows_that_were_logged_and_rolled_back_are_a_gap(database, replica):

@@ -35,6 +35,8 @@ class TableLayout(msgspec.Struct, frozen=True):
         columns: All columns, in the order of a row event. The value of an unreadable one is the reason.
         has_hidden_columns: Whether an index may have added columns, which follow all others in an event.
         logs_cascades: Whether the server logged the rows of `cascades`.
+        has_generated_columns: Whether it has stored generated columns. DDL that copies the table computes
+            them again, without row events, and their values can depend on the session's time zone.
     """
 
     columns: dict[str, ColumnType | str]
@@ -43,6 +45,7 @@ class TableLayout(msgspec.Struct, frozen=True):
     cascades: tuple[Cascade, ...] = ()
     has_hidden_columns: bool = False
     logs_cascades: bool = False
+    has_generated_columns: bool = False
 
     def get_type(self, name: str) -> ColumnType:
         column_type = self.columns[name]
@@ -86,7 +89,7 @@ def fetch_layout(connection: Connection, table_name: str, logs_cascades: bool) -
     label, quoted_name = f"{connection.context.label}: table {table_name!r}", quote_name(table_name)
     # `information_schema` hides foreign keys from a user who has only the privilege SELECT.
     statement = _decode_text(connection.query(f"SHOW CREATE TABLE {quoted_name}")[0][1])
-    options = re.search(r"\n\) ENGINE=(\w+)(.*)", statement)
+    options = re.search(rf"\n\)(?: /\*!\d+ TABLESPACE {_NAME}[A-Z ]*\*/)? ENGINE=(\w+)(.*)", statement)
     if not options or options[1] != "InnoDB" or "WITH SYSTEM VERSIONING" in options[2]:
         raise ConfigError(
             f"{label} is not a plain InnoDB table, so its log and its rows can differ",
@@ -94,8 +97,10 @@ def fetch_layout(connection: Connection, table_name: str, logs_cascades: bool) -
             "read.",
         )
     columns: dict[str, ColumnType | str] = {}
+    has_generated_columns = False
     for row in connection.query(f"SHOW FULL COLUMNS FROM {quoted_name}"):
         name, definition, collation, extra = (_decode_text(row[index] or "") for index in (0, 1, 2, 6))
+        has_generated_columns |= "STORED" in extra
         try:
             is_virtual = "VIRTUAL" in extra
             columns[name] = "it is a virtual column" if is_virtual else resolve_type(definition, collation)
@@ -112,7 +117,15 @@ def fetch_layout(connection: Connection, table_name: str, logs_cascades: bool) -
             raise ConfigError(f"{label}: key column {name!r} cannot be read: {reason}", "Change its type.")
     cascades = tuple(_list_cascades(statement))
     has_hidden_columns = bool(_HIDDEN_COLUMN_PATTERN.search(statement))
-    return TableLayout(columns, primary_key, key_index_name, cascades, has_hidden_columns, logs_cascades)
+    return TableLayout(
+        columns,
+        primary_key,
+        key_index_name,
+        cascades,
+        has_hidden_columns,
+        logs_cascades,
+        has_generated_columns,
+    )
 
 
 def check_layout(context: Context, layout: TableLayout, table: TableSchema) -> None:

@@ -16,15 +16,16 @@ from crossfeed.sources.mysql.catalog import TableLayout
 
 ADDED_COLUMN = "it was added after its table's definition was read"
 
-_COMMENT = r"/\*(?!!|M!).*?\*/|(?:\#|--[\0- ])[^\n]*"
+_COMMENT = r"/\*(?!!|M!).*?\*/|(?:\#|--(?=[\0- ]))[^\n]*"
 # A backslash, a double quote, a versioned comment and a non-ASCII name all depend on the session.
 _TOKEN_PATTERN = re.compile(
     rf"""\s+|{_COMMENT}|(`(?:[ -_a-~]|``)*`|'(?:[^'\\]|'')*'|[\w$]+|(?!/\*)[!%&(-/:-@^|~])""",
     re.DOTALL | re.ASCII,
 )
-_PREFIX_PATTERN = re.compile(rf"(?:\s+|{_COMMENT}|/\*M?!\d*)*+", re.DOTALL)
+# `/*M!` is no prefix, because MariaDB runs its content and MySQL does not.
+_PREFIX_PATTERN = re.compile(rf"(?:\s+|{_COMMENT}|/\*!\d*)*+", re.DOTALL)
 _INERT_PATTERN = re.compile(
-    r"(ANALYZE|OPTIMIZE|FLUSH|GRANT|REVOKE|SET\s+(PASSWORD|DEFAULT\s+ROLE)|RELEASE\s+SAVEPOINT)\b"
+    r"(ANALYZE\s+TABLES?|FLUSH|GRANT|REVOKE|SET\s+(PASSWORD|DEFAULT\s+ROLE)|RELEASE\s+SAVEPOINT)\b"
     r"|(CREATE(\s+OR\s+REPLACE)?|ALTER|DROP|RENAME)\s+"
     r"(ALGORITHM|DEFINER|EVENT|FUNCTION|PROCEDURE|ROLE|TRIGGER|USER|VIEW)\b"
     r"|(CREATE|ALTER)\s+(DATABASE|SCHEMA)\b"
@@ -32,7 +33,8 @@ _INERT_PATTERN = re.compile(
     r"|(INSERT\s+INTO|DELETE\s+FROM)\s+mysql\.rds_\w+\b",
     re.IGNORECASE,
 )
-_DDL_PATTERN = re.compile(r"(CREATE|ALTER|DROP|RENAME|TRUNCATE|REPAIR)\b", re.IGNORECASE)
+_DDL_PATTERN = re.compile(r"(CREATE|ALTER|DROP|RENAME|TRUNCATE|REPAIR|OPTIMIZE)\b", re.IGNORECASE)
+_DML_PATTERN = re.compile(r"(INSERT|REPLACE|UPDATE|DELETE|SELECT|WITH)\b", re.IGNORECASE)
 _XA_PATTERN = re.compile(r"XA (START|END|COMMIT|ROLLBACK) (X'[0-9a-fA-F]*',X'[0-9a-fA-F]*',-?\d+)")
 _NO_COLUMN_KEYWORDS = {
     *("CHECK", "CONSTRAINT", "FOREIGN", "FULLTEXT", "IF", "INDEX", "KEY", "PARTITION", "PERIOD", "PRIMARY"),
@@ -85,14 +87,19 @@ def find_effect(statement: Statement, database: str, name: str, layout: TableLay
     text = statement.text[prefix.end() if prefix else 0 :]
     if not text or _INERT_PATTERN.match(text):
         return layout
-    if not _DDL_PATTERN.match(text) or re.match(r"CREATE\b.*\bSELECT\b", _remove_quotes(text), re.I | re.S):
+    if _DML_PATTERN.match(text):
         return Effect.WRITTEN
     is_about_database = re.search(r"\b(DATABASE|SCHEMA)\b", text, re.IGNORECASE)
-    if not (_may_mention(text, name) or (is_about_database and _may_mention(text, database))):
+    is_mentioned = _may_mention(text, name) or (is_about_database and _may_mention(text, database))
+    is_new_table = re.match(r"CREATE\s+TABLE\b", text, re.IGNORECASE)
+    if not _DDL_PATTERN.match(text) or re.match(r"CREATE\b.*\bSELECT\b", _remove_quotes(text), re.I | re.S):
+        # It may contain DDL, as `SET STATEMENT ... FOR ALTER TABLE` does.
+        return Effect.REDEFINED if is_mentioned and not is_new_table else Effect.WRITTEN
+    if not is_mentioned:
         return layout
     tokens = _split_tokens(statement.text)
     if tokens is None:
-        return layout if re.match(r"CREATE\s+TABLE\b", text, re.IGNORECASE) else Effect.REDEFINED
+        return layout if is_new_table else Effect.REDEFINED
     effect = _follow_statement(tokens, statement.database, (database, name), layout)
     if effect is not None and (effect is layout or not statement.uses_temporary_table):
         return effect
@@ -143,7 +150,9 @@ def _follow_statement(
 ) -> TableLayout | Effect | None:
     """Return None for a statement that is not in the list."""
     text = " ".join(tokens).upper()
-    if re.match(r"CREATE (TABLE|((FULLTEXT|SPATIAL) )?INDEX) ", text):
+    if layout.has_generated_columns and not text.startswith(("CREATE TABLE ", "TRUNCATE ")):
+        return None
+    if re.match(r"(OPTIMIZE|CREATE (TABLE|((FULLTEXT|SPATIAL) )?INDEX)) ", text):
         return layout
     if layout.key_index_name != "PRIMARY" and "UNIQUE" in text:  # Another index may become the key.
         return None
