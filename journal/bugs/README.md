@@ -350,6 +350,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ANS-13: top rows omitted ties at zero](serving/top-rows-signed-zero.md)
 - [The typed planner added and removed errors, and a cast returned other digits](serving/typed-plan-errors.md)
 - [`stddev` of huge integers overflowed](serving/variance-of-huge-integers.md)
+- [`var_pop` and `stddev_pop` of one NaN or infinity were 0](serving/variance-of-one-nan.md)
 - [An aggregate evaluated `random()` several times for each row](serving/volatile-aggregate-inputs.md)
 - [wait_for blocked after the gateway's clock stepped forward](serving/wait-for-after-a-clock-step.md)
 - [wait_for returned without an appended shard's commits](serving/wait-for-appended-shard.md)

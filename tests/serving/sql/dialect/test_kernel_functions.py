@@ -2,6 +2,7 @@
 
 import itertools
 
+import psycopg
 import pytest
 
 from tests.serving.gateway import load_view
@@ -48,6 +49,17 @@ def test_variance_of_nearly_equal_values_keeps_its_digits(gateway):
     with gateway.connect() as connection:
         [(variance,)] = connection.execute("SELECT var_pop(altitude) FROM samples").fetchall()
     assert variance == pytest.approx(2 / 3, rel=1e-6)
+
+
+@pytest.mark.parametrize("function", ["var_pop", "stddev_pop"])
+@pytest.mark.parametrize("value", ["NaN", "Infinity"])
+def test_variance_of_one_value_that_is_not_finite_is_an_error(gateway, function, value):
+    """PostgreSQL's is NaN, and DuckDB's 0."""
+    sql = f"SELECT {function}(CASE WHEN id = 1 THEN '{value}'::float8 ELSE id END) FROM samples WHERE id = "
+    with gateway.connect() as connection:
+        assert connection.execute(f"{sql}2").fetchall() == [(0,)]
+        with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+            connection.execute(f"{sql}1")
 
 
 def test_doubles_have_the_text_of_postgres(reference, gateway):

@@ -113,7 +113,14 @@ def _check_finite(sql: str) -> str:
 
 @TEMPLATES.register(*(f"{name}({type_name})" for name in _VARIANCES for type_name in _FLOAT_TYPES))
 def _translate_float_variance(call: Call, value: Expression) -> str:
-    return _check_finite(_translate_equivalent_aggregate(call, value))
+    sql = _check_finite(_translate_equivalent_aggregate(call, value))
+    if not call.function.name.endswith("_pop"):
+        return sql
+    # DuckDB gives 0 for any single value, even NaN.
+    is_error = nodes.build_negation(
+        nodes.build_function("isfinite", get_clauses(call).build_call("sum", value.sql))
+    )
+    return nodes.mark_operator(f"if({is_error}, {_NOT_FINITE_ERROR}, {sql})", "CHECK", sql, is_error)
 
 
 @TEMPLATES.register(
