@@ -48,6 +48,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [STOP-10 and LIMIT-8: a lookup that could not succeed stopped the whole view](cluster/locked-table-stops-view.md)
 - [ANS-8: a new coordinator without query nodes left the views fresh](cluster/no-query-node.md)
 - [A partitioned worker had all of its peers quarantined](cluster/partitioned-worker-quarantines-its-peers.md)
+- [Pipelined versions kept a new view from being published](cluster/pipelining-starves-a-new-view.md)
 - [A capture's takeover made a pre-filtered view read its table again](cluster/postponed-lookups-after-a-takeover.md)
 - [An unreachable worker kept running steps beside two slow ones](cluster/quarantined-worker-runs-steps.md)
 - [LIMIT-3: each view had its own query budget in the coordinator](cluster/query-cap-per-view.md)
