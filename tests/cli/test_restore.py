@@ -99,3 +99,35 @@ def test_restore_keeps_a_view_dropped_and_its_source_released(tmp_path, create_d
         assert record.checkpoint is None and record.first_generation > generation
         pipeline.start()
         assert insert_order(url, pipeline, 4)[1] == generation
+
+
+def test_restore_after_a_start_with_an_edited_file_loses_no_change(tmp_path, create_database):
+    """The coordinator never copies that catalog, so the restored one has a view that the file had lost."""
+
+    def has_capture_passed_or_refused():
+        slot_query = "SELECT 1 FROM pg_replication_slots WHERE database = current_database()"
+        has_passed = execute_sql(url, f"{slot_query} AND confirmed_flush_lsn >= '{lsn}'")
+        return has_passed or "yet to copy the last catalog" in pipeline.log_path.read_text()
+
+    url, views = create_database(), VIEWS | {"extra_ids": "SELECT id FROM erp.extras"}
+    execute_sql(url, "CREATE TABLE extras (id int PRIMARY KEY)")
+    config_path = write_config(tmp_path, {"erp": url}, views)
+    with Pipeline(config_path, worker_count=1) as pipeline:
+        fetch_view_rows(pipeline, "extra_ids")
+        insert_order(url, pipeline, 3)
+        assert pipeline.stop() == 0
+        write_config(tmp_path, {"erp": url}, VIEWS)
+        execute_sql(url, "INSERT INTO extras VALUES (1)")
+        [(lsn,)] = execute_sql(url, "SELECT pg_current_wal_flush_lsn()::text")
+        pipeline.start()
+        wait_until(lambda: pipeline.get_role_processes().get("coordinator"))[0].suspend()
+        wait_until(has_capture_passed_or_refused)
+        pipeline.kill()
+        delete_metadata(tmp_path)
+        write_config(tmp_path, {"erp": url}, views)
+        assert "Restored" in run_command("restore", config_path, "--yes").stdout
+        pipeline.start()
+        insert_order(url, pipeline, 4)
+        execute_sql(url, "INSERT INTO extras VALUES (2)")
+        wait_until(lambda: (2,) in fetch_view_rows(pipeline, "extra_ids"))
+        assert fetch_view_rows(pipeline, "extra_ids") == [(1,), (2,)]

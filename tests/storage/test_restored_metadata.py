@@ -2,14 +2,15 @@
 
 import asyncio
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
+from unittest.mock import Mock
 
 import pytest
 
 from crossfeed.cluster.capture.retention import find_garbage
 from crossfeed.cluster.runtime.recovery import recover_if_outdated
 from crossfeed.config.pipeline import METADATA_FILE_NAME
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import FencedError, TransientError
 from crossfeed.storage.history import (
     GENERATIONS_PER_ERA,
     HISTORY_KEY,
@@ -19,6 +20,7 @@ from crossfeed.storage.history import (
 )
 from crossfeed.storage.marker import check_marker
 from crossfeed.storage.metadata_store import SqliteMetadataStore
+from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import CATALOG_KEY, Catalog, ShardId, read_capture_records, read_catalog
@@ -150,3 +152,40 @@ def test_backup_with_the_last_commit_is_restored_without_a_reload(tmp_path, monk
         backup.backup(database)
     restored = recover_if_outdated(open_storage(config))
     assert restored.era == 0 and restored.first_epoch and read_catalog(restored.metadata).next_build == 2
+
+
+@pytest.mark.parametrize(
+    "has_last_renewal",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception))],
+)
+def test_renewal_of_a_lease_does_not_confirm_a_backup(tmp_path, monkeypatch, has_last_renewal):
+    """The object store is down, the coordinator has died, and a capture has not read its last commit."""
+
+    def renew_lease():
+        with suppress(FencedError):
+            lease.write(lease.value + 1)
+
+    def read_lease_revision():
+        revision = read_revision()
+        renew_lease()
+        return revision
+
+    config = load_storage_config(tmp_path, "data")
+    check_marker(storage := open_storage(config))
+    metadata = TwoPhaseMetadataStore(storage, "fence", 1)
+    lease = OwnedRecord.acquire(storage.metadata, "leases/captures/east/0", int, lambda _: 0)
+    with (
+        closing(sqlite3.connect(config.local_directory / METADATA_FILE_NAME)) as database,
+        closing(sqlite3.connect(":memory:")) as backup,
+    ):
+        database.backup(backup)
+        store_record(metadata, CATALOG_KEY, Catalog(next_build=2))
+        if not has_last_renewal:
+            renew_lease()
+        backup.backup(database)
+    guard = PipelineGuard(storage)
+    read_revision = guard._read_lease_revision
+    monkeypatch.setattr(guard, "_read_lease_revision", read_lease_revision)
+    monkeypatch.setattr(storage.objects, "list_names", Mock(side_effect=TransientError("cannot list")))
+    with pytest.raises(TransientError):
+        guard.check_pipeline()

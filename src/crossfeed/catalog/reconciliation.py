@@ -39,6 +39,7 @@ from crossfeed.storage.definition_records import (
     finish_request,
     read_request_state,
 )
+from crossfeed.storage.history import UNCOPIED_CATALOG_KEY, read_history
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
@@ -386,6 +387,9 @@ def store_catalog(config: Config, storage: PipelineStorage) -> str:
 
     def reconcile(stored: Catalog | None) -> Catalog:
         catalog = reconcile_catalog(config, storage.pipeline_id, read_view_snapshot(storage.metadata))
+        is_edited = stored is not None and stored.list_builds() != catalog.list_builds()
+        if is_edited and read_history(storage.metadata).record.epoch:  # A restore would find `stored`.
+            storage.metadata.commit_transaction({}, {UNCOPIED_CATALOG_KEY: b"1"})
         return replace(catalog, applied=accept_request(catalog.applied, request))
 
     check_removed_shards(config, storage)

@@ -85,6 +85,7 @@ _HANDOVER_TIMEOUT = 10.0
 _UNREADABLE_STATE_TIMEOUT = 15.0
 _RESENT_HEADER_COUNT = 32
 _MAX_HEALTHY_LAG = 1.5
+_CATALOG_COPY_TIMEOUT, _CATALOG_COPY_POLL_INTERVAL = 5.0, 0.1
 _CATALOG_POLL_INTERVAL = 1.0
 _WAIT_POLL_INTERVAL = 1.0
 _GARBAGE_COLLECTION_INTERVAL = 5.0
@@ -295,6 +296,15 @@ class _ActiveCapture:
         requests = self._repair_groups.select_complete(requests, views, self._record.value, time.monotonic())
         return [item for item in requests if item.table.name not in self._record.value.table_errors]
 
+    def _wait_for_catalog_copy(self) -> None:
+        """After a start with an edited file, the coordinator's first commit writes the copy."""
+        deadline = time.monotonic() + _CATALOG_COPY_TIMEOUT
+        while self._node.storage.metadata.get(UNCOPIED_CATALOG_KEY):
+            if time.monotonic() > deadline:
+                raise TransientError("the coordinator has yet to copy the last catalog to the object store")
+            self._lease.check()
+            time.sleep(_CATALOG_COPY_POLL_INTERVAL)
+
     @contextmanager
     def _open_session(
         self, tables: list[TableSchema], requests: list[BackfillRequest], views: ViewSnapshot
@@ -305,8 +315,7 @@ class _ActiveCapture:
                 "Apply that file, or restore the previous one.",
             )
         check_marker(self._node.storage)
-        if self._node.storage.metadata.get(UNCOPIED_CATALOG_KEY):
-            raise TransientError("the coordinator has yet to copy the last catalog to the object store")
+        self._wait_for_catalog_copy()
         store = self._node.storage.objects
         names = [table.name for table in tables]
         database_id = verify_identity(self._source, names, self._record, self._node.storage.metadata)
