@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from crossfeed.catalog.reconciliation import prune_catalog
-from crossfeed.cluster.coordinator.builds.phases import set_builds, set_mirror_sets
+from crossfeed.cluster.coordinator.builds.phases import lacks_reused_relation, set_builds, set_mirror_sets
 from crossfeed.model.plan import Plan
 from crossfeed.storage.group_record import GroupRecord
 from crossfeed.storage.records import Catalog, OriginBuild, ViewDefinition, ViewSnapshot
@@ -57,3 +57,11 @@ def test_altered_column_freezes_the_other_readers_only_during_the_first_load():
     for is_loaded in (True, False):
         builds = prune_builds([define_view(2, "amount"), altered], is_loaded=is_loaded)
         assert [builds[1].is_frozen, builds[2].is_frozen] == [not is_loaded] * 2
+
+
+def test_waiting_view_lacks_a_relation_only_if_no_running_view_has_it():
+    first, second = define_view(2, "amount"), define_view(3, "amount")
+    waiting = define_view(4, "amount", reused_names=frozenset([MIRROR.name]))
+    record = set_builds(GroupRecord(GROUP, 1), {1: SHARED_MIRROR, 2: first, 3: second}, ())
+    assert not lacks_reused_relation(record, {1: SHARED_MIRROR, 2: first, 4: waiting})
+    assert lacks_reused_relation(record, {1: SHARED_MIRROR, 4: waiting})

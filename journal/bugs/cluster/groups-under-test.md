@@ -31,3 +31,28 @@ and its last record counted as shown. Members are now compared by `group_version
 
 Add two views of a new table, drop one during the first load, and drop the column that only it read. A shared mirror is narrowed only after its first load, and was frozen only through an importer. So capture waited for the column, the
 load waited for capture, and every view of the source stayed `stale`. A loading mirror is now compared with its table and its configuration like a view, and its importers start again with it.
+
+## A view got no first version while commits were slow
+
+This one needs no group (`test_slow_commits.py`). A first version is given only after a version without a pipelined successor. Before groups, an unpublished build was never pipelined. Now its mirror set
+is steady from the end of its load. So a view that missed its first chance, here through a blocking error, stayed `backfilling` for as long as the load lasted. No successor is planned now while a view could be published.
+
+The first two attempts at the test passed without the fix: with one shard and a short step, some pass probably finds no new segment for a successor. It takes a step that outlasts a segment.
+
+## A restart during an edit rebuilt a healthy group
+
+Seen once in the random test. A new view waited for hot keys to cool, while the record still had a build that the catalog had pruned. That counted as the case of `crossfeed drop`, in which a shared relation would
+leave the dataflow. The group was reported as damaged, and was rebuilt. The check now compares relations (`reused_names`). Only that function has a test, since the timing was not reproduced.
+
+## Tried without a find
+
+Two random runs of 150 and 200 s on PostgreSQL, one with two query nodes, had `hot_key_rows = 20` and 27 SQL texts: joins, dimensions, windows, aggregates, set operations, a keyless table, TOAST and changed keys.
+They added, edited, renamed, dropped and regrouped views, killed roles, restarted with another number of workers, dropped the slot, truncated, and dropped, retyped and extended columns and enums.
+All 3,343 samples equalled PostgreSQL's result at their positions, and no version or position went back. No log had `deletes rows that it lacks`.
+
+Not tried: edits over MongoDB, Valkey and Delta, partial mirrors, the export, fills of several steps in a running pipeline, and an upgrade.
+
+## Open
+
+A PostgreSQL capture exited once with a `KeyError` in `_check_object_names`, when a column was dropped just as its table joined the session. It went on after its restart.
+`capture_all_columns` reads the catalog again, and probably monitors a column that this reading lacks.

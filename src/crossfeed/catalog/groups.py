@@ -159,6 +159,7 @@ def _import_mirrors(
                     for old, new in zip(original.plan.mirrors, plan.mirrors, strict=True)
                 },
                 fill_builds={s.name: fill_builds[s.name] for s in plan.stages if s.name in fill_builds},
+                reused_names=frozenset(old_names & {part.name for part in (*plan.mirrors, *plan.stages)}),
             )
         )
     return importers + mirrors

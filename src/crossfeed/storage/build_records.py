@@ -71,6 +71,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         stored_view: That of `plan`, for readers. None in format 2, whose records have it.
         is_excluded: An operator has failed, so the build is frozen and its group runs without its plan.
         is_isolated: It succeeds an excluded build, and so runs alone whatever its view's `group` is.
+        reused_names: The relations of `plan` that earlier builds have added to the group.
     """
 
     name: str
@@ -97,6 +98,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
     stored_view: StoredView | None = None
     is_excluded: bool = False
     is_isolated: bool = False
+    reused_names: frozenset[str] = frozenset()
 
     @property
     def group(self) -> int:

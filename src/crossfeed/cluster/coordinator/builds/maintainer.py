@@ -279,7 +279,7 @@ class GroupMaintainer:
                 plans = [d.plan for d in definitions.values() if not (d.is_shared_mirror or d.is_excluded)]
                 if conflicts := HotKeyRules(plans).find_conflicts(record.hot_keys):
                     members = {build: item for build, item in definitions.items() if record.has_build(build)}
-                if conflicts and members.keys() != {*record.outputs, *record.mirror_sets}:
+                if conflicts and phases.lacks_reused_relation(record, definitions):
                     # After `crossfeed drop`, no plan may have a relation that a waiting view shares.
                     await asyncio.to_thread(report_damaged_build, self._builds.storage.metadata, *definitions)
             if not phases.has_builds(record, members):
@@ -442,7 +442,9 @@ class GroupMaintainer:
                 transitions.is_steady(committed) and transitions.is_steady(record)
             ) or scheduler.find_gaps(record):
                 return None
-        if not inputs.schedulers:
+        # `_publish_builds` acts only on a version that has no pipelined successor.
+        ready_builds = phases.list_publishable_builds(parent, self.planner.definitions, stop_causes)
+        if ready_builds or not inputs.schedulers:
             return None
         planned = await self.planner.plan_version(parent, parent, inputs, range_count, self._state)
         return planned if len(planned.steps) == 1 else None

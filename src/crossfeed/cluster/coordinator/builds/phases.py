@@ -38,6 +38,19 @@ def has_builds(record: GroupRecord, definitions: Definitions) -> bool:
     return has_same_builds and record.excluded_builds == _list_excluded_builds(definitions)
 
 
+def lacks_reused_relation(record: GroupRecord, definitions: Definitions) -> bool:
+    """Return whether a view that waits to join needs a relation that would leave the dataflow meanwhile."""
+    waiting = [item for build, item in definitions.items() if not record.has_build(build)]
+    running = [item for build, item in definitions.items() if build in record.outputs]
+    names = {
+        part.name
+        for item in (*running, *waiting)
+        for part in (*item.plan.mirrors, *item.plan.stages)
+        if not item.is_excluded and (record.has_build(item.build) or part.name not in item.reused_names)
+    }
+    return not all(item.reused_names <= names for item in waiting)
+
+
 def _list_excluded_builds(definitions: Definitions) -> frozenset[int]:
     return frozenset(build for build, item in definitions.items() if item.is_excluded)
 
