@@ -34,10 +34,8 @@ load waited for capture, and every view of the source stayed `stale`. A loading 
 
 ## A view got no first version while commits were slow
 
-This one needs no group (`test_slow_commits.py`). A first version is given only after a version without a pipelined successor. Before groups, an unpublished build was never pipelined. Now its mirror set
-is steady from the end of its load. So a view that missed its first chance, here through a blocking error, stayed `backfilling` for as long as the load lasted. No successor is planned now while a view could be published.
-
-The first two attempts at the test passed without the fix: with one shard and a short step, some pass probably finds no new segment for a successor. It takes a step that outlasts a segment.
+Found independently as [pipelining starves a new view](pipelining-starves-a-new-view.md), which has the fix and the test.
+Two attempts at a reproduction passed without the fix: with one shard and a short step, some pass probably finds no new segment for a successor. It takes a step that outlasts a segment.
 
 ## A restart during an edit rebuilt a healthy group
 

@@ -442,9 +442,7 @@ class GroupMaintainer:
                 transitions.is_steady(committed) and transitions.is_steady(record)
             ) or scheduler.find_gaps(record):
                 return None
-        # `_publish_builds` acts only on a version that has no pipelined successor.
-        ready_builds = phases.list_publishable_builds(parent, self.planner.definitions, stop_causes)
-        if ready_builds or not inputs.schedulers:
+        if not inputs.schedulers:
             return None
         planned = await self.planner.plan_version(parent, parent, inputs, range_count, self._state)
         return planned if len(planned.steps) == 1 else None
