@@ -25,6 +25,10 @@ class MetadataRefusedError(ConfigError):
     """The store has refused a request, and would refuse it again. The request has had no effect."""
 
 
+class HistoryCopyError(TransientError):
+    """The object store has failed to copy a transaction, which has had no effect."""
+
+
 class Entry(NamedTuple):
     value: bytes
     revision: int
@@ -95,6 +99,10 @@ class MetadataStore(ABC):
         """Write `value` if `key` has `expected_revision`. Return the new revision, or None if it has not."""
         revisions = self.commit_transaction({key: expected_revision}, {key: value})
         return None if revisions is None else revisions[key]
+
+    def try_compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int | None:
+        """Like `compare_and_swap`, but raise `HistoryCopyError` instead of waiting for the object store."""
+        return self.compare_and_swap(key, expected_revision, value)
 
     def delete(self, key: str) -> None:
         self.commit_transaction({}, {key: None})

@@ -8,7 +8,7 @@ from typing import Generic, Self, TypeVar
 import msgspec
 
 from crossfeed.model.errors import FencedError, TransientError
-from crossfeed.storage.metadata_store import ABSENT, MetadataStore
+from crossfeed.storage.metadata_store import ABSENT, HistoryCopyError, MetadataStore
 
 ValueT = TypeVar("ValueT")
 _logger = logging.getLogger(__name__)
@@ -52,20 +52,25 @@ class OwnedRecord(Generic[ValueT]):
             if revision := metadata.compare_and_swap(key, expected_revision, msgspec.msgpack.encode(value)):
                 return cls(metadata, key, value, revision)
 
-    def write(self, value: ValueT) -> None:
+    def write(self, value: ValueT, waits_for_copy: bool = True) -> None:
         """Store `value`, waiting as long as the store is unavailable.
 
-        Raises only `FencedError` and `MetadataRefusedError`.
+        Raises only `FencedError` and `MetadataRefusedError`, or without `waits_for_copy` also
+        `HistoryCopyError`, after which the record is unchanged.
         """
         encoded = msgspec.msgpack.encode(value)
         is_outcome_unknown = False
         while True:
             try:
-                revision = self._metadata.compare_and_swap(self._key, self.revision, encoded)
+                metadata, waits = self._metadata, waits_for_copy or is_outcome_unknown
+                swap = metadata.compare_and_swap if waits else metadata.try_compare_and_swap
+                revision = swap(self._key, self.revision, encoded)
                 if revision is None and is_outcome_unknown:
                     entry = self._metadata.get(self._key)
                     revision = entry.revision if entry and entry.value == encoded else None
                 break
+            except HistoryCopyError:
+                raise
             except TransientError as error:
                 if not is_outcome_unknown:
                     _logger.warning("retrying the write of %s: %s", self._key, error)

@@ -38,7 +38,7 @@ from crossfeed.storage.history import (
     write_history_copy,
 )
 from crossfeed.storage.marker import StorageMismatchError, check_marker
-from crossfeed.storage.metadata_store import ABSENT, MAX_TRANSACTION_KEY_COUNT
+from crossfeed.storage.metadata_store import ABSENT, MAX_TRANSACTION_KEY_COUNT, HistoryCopyError
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
@@ -63,10 +63,6 @@ class _Copy(NamedTuple):
 
     record: HistoryRecord
     locations: dict[str, str]
-
-
-class _CopyError(TransientError):
-    """The object store has failed, and the transaction has had no effect."""
 
 
 @dataclass
@@ -114,13 +110,17 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
             return self._fenced.commit_transaction(expected_revisions, writes)
         if any(key.startswith(VIEW_RECORD_PREFIX) and value is not None for key, value in writes.items()):
             return self._commit_with_retries(expected_revisions, writes)
-        with suppress(_CopyError):
+        with suppress(HistoryCopyError):
             return self._submit_transaction(expected_revisions, writes)
         try:
             flag = {UNCOPIED_CATALOG_KEY: b"1"} if CATALOG_KEY in writes else {}
             return self._fenced.commit_transaction(expected_revisions, {**writes, **flag})
         finally:
             self._schedule_copy()
+
+    def try_compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int | None:
+        revisions = self._submit_transaction({key: expected_revision}, {key: value})
+        return None if revisions is None else revisions[key]
 
     def delete_old_copies(self) -> None:
         """Keep the copies that have the values of this store's last commit, and all later ones."""
@@ -154,7 +154,7 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
         self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]
     ) -> dict[str, int] | None:
         while True:
-            with suppress(_CopyError):
+            with suppress(HistoryCopyError):
                 return self._submit_transaction(expected_revisions, writes)
             if self.is_fenced():
                 raise FencedError(f"another process has taken over from epoch {self._epoch}")
@@ -298,7 +298,7 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
             if not self.object_store_error:
                 _logger.warning("new versions wait for the object store: %s", error)
             self.object_store_error = str(error)
-            raise _CopyError(error.message, error.hint) from error
+            raise HistoryCopyError(error.message, error.hint) from error
         self._is_object_store_checked = True
 
     def _check_object_store(self) -> None:

@@ -9,9 +9,11 @@ import psutil
 import psycopg
 import pytest
 import urllib3
+from msgspec import msgpack
 
-from crossfeed.storage.history import PREPARED_KEY
-from crossfeed.storage.records import read_view_snapshot
+from crossfeed.storage.group_record import GroupRecord, Live
+from crossfeed.storage.history import PREPARED_KEY, PreparedCommit
+from crossfeed.storage.records import VIEW_RECORD_PREFIX, read_view_snapshot
 from crossfeed.storage.serving_records import DIRECTORY_KEY, SERVING_PREFIX
 from crossfeed.testbed.servers import EtcdCluster
 from tests.background import run_repeatedly
@@ -86,6 +88,28 @@ def test_view_is_removed_from_a_full_bucket(cluster, bucket):
     cluster.write_file(cluster.coordinator, VIEWS)
     cluster.reload_node(cluster.coordinator)
     wait_until(lambda: len(cluster.read_catalog().definitions) == 1, timeout=20)
+
+
+def test_view_is_removed_from_a_bucket_that_fills_during_a_publication(cluster, bucket):
+    """The commit of a first version holds the catalog's lock."""
+
+    def rejects_write(path):
+        if "/history/" in path and (prepared := cluster.metadata.get(PREPARED_KEY)):
+            writes = msgpack.decode(prepared.value, type=PreparedCommit).writes
+            values = [value for key, value in writes.items() if key.startswith(VIEW_RECORD_PREFIX) and value]
+            records = [msgpack.decode(value, type=GroupRecord) for value in values]
+            if any(isinstance(phase, Live) for record in records for phase in record.outputs.values()):
+                is_full.set()
+        return is_full.is_set()
+
+    is_full, bucket.rejects_write = threading.Event(), rejects_write
+    cluster.start_all_roles(VIEWS | {"large": "FROM east.orders"})
+    wait_until(is_full.is_set)
+    cluster.write_file(cluster.coordinator, VIEWS)
+    cluster.reload_node(cluster.coordinator)
+    wait_until(lambda: len(cluster.read_catalog().definitions) == 1, timeout=20)
+    bucket.rejects_write = lambda path: False
+    cluster.wait_for_rows("ids", [(1,), (2,)])
 
 
 def test_query_node_is_replaced_while_the_bucket_is_full(cluster, bucket):

@@ -46,6 +46,7 @@ from crossfeed.model.hot_keys import cool_hot_keys
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import LogOffset
 from crossfeed.storage.group_record import Building, Frozen, GroupRecord
+from crossfeed.storage.metadata_store import HistoryCopyError
 from crossfeed.storage.records import ShardId, ViewRecord, get_view_key, list_shards, read_log_ends
 
 _IDLE_CHECK_INTERVAL = 0.25
@@ -381,8 +382,8 @@ class GroupMaintainer:
         await self._commit_record(phases.advance_outputs(self._latest, record, definitions, causes))
         self._state = self._state.end_consolidation()
 
-    async def _commit_record(self, record: GroupRecord) -> None:
-        await self.store.commit_record(record)
+    async def _commit_record(self, record: GroupRecord, waits_for_copy: bool = True) -> None:
+        await self.store.commit_record(record, waits_for_copy)
         self._latest = self.store.record
 
     async def _plan_version(
@@ -485,8 +486,12 @@ class GroupMaintainer:
         self._successors, self._state = taking_over, self._state.set_takeover(bool(taking_over))
         if not predecessors:
             return False
-        async with self._builds.catalog_lock:
-            await self._commit_record(phases.publish_builds(record, definitions, predecessors))
+        published = phases.publish_builds(record, definitions, predecessors)
+        try:
+            async with self._builds.catalog_lock:
+                await self._commit_record(published, waits_for_copy=False)
+        except HistoryCopyError:
+            return False  # Removing a view frees a full object store, and needs the lock.
         self._state = self._state.set_takeover(bool(taking_over - predecessors.keys()))
         for build in predecessors:
             _logger.info("view %r is published", definitions[build].name)

@@ -141,9 +141,9 @@ class GroupStore:
         name = attempt.get_object_name(self._group, self._manifest_suffix)
         return ManifestRef((parent or self._manifest.head).sequence + 1, name, choose_part_count(range_count))
 
-    async def commit_record(self, record: GroupRecord) -> None:
+    async def commit_record(self, record: GroupRecord, waits_for_copy: bool = True) -> None:
         """Commit a version whose rows have not changed."""
-        await asyncio.to_thread(self._record.write, record)
+        await asyncio.to_thread(self._record.write, record, waits_for_copy)
         self._update_kept_manifests()
 
     async def commit_layers(
