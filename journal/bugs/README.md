@@ -362,6 +362,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 
 - [ROW-11 and LIMIT-5: objects and metadata were assumed to belong together](storage/absent-storage-directory.md)
 - [A backup that lacked only the last commits took readers back](storage/backup-of-the-last-commits.md) *(superseded in part)*
+- [Restores after writes that had no copy](storage/catalogs-without-a-copy.md)
 - [A waiting two-phase commit stopped more than the commit](storage/commits-that-wait-for-a-store.md)
 - [A deleted directory of the local object store stopped views until a restart](storage/deleted-object-directory.md)
 - [A denied compaction of etcd was not reported](storage/denied-etcd-compaction.md)

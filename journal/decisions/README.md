@@ -129,6 +129,7 @@ Each has the problem, the options, their figures and the choice.
 - [Baseline](testing/baseline.md)
 - [What the correctness fixes cost](testing/cost-of-correctness-fixes.md)
 - [The fault matrix after the correctness fixes](testing/fault-matrix.md)
+- [Figures of earlier releases](testing/figures-of-earlier-releases.md)
 - [Client histories under faults, after the fail-closed fixes](testing/history-after-the-fail-closed-fixes.md)
 - [The history checker](testing/history-checker.md) *(superseded in part)*
 - [The load generator](testing/load-generator.md)

@@ -62,6 +62,17 @@ The limits:
 4. **Loading query nodes.** Following a backfill must use all cores, as a cold load does.
 5. **Planning** is fixed. It should now take about 10 s, which has not been measured at this size.
 
+## After reader processes
+
+The full size has not run again. On one idle machine, [a gateway with 16 cores and 100M rows](../../../docs/benchmarks.md#serving) now stands as follows, at commit fda9332f.
+
+| Load | Typical; slowest 1% | Limit | The 16 cores | What stands in the way |
+|---|---|---|---|---|
+| 100 queries/s | 0.03 s; 0.16 s | About 3 ms of CPU: two thirds of the queries scan 6.5M rows on average, at 0.7 ns | A third busy | A query takes 40 to 50 ms of CPU, 15 times the limit. Which part is Python and which the kernel was not measured |
+| 400 offered, 251 to 356 answered | 0.5 to 1.7 s; 3.2 s | | 92% computing | The same. The machine is now busy, so each query must get cheaper |
+| 1,600 offered, 152 to 202 answered | 2.9 s; 3.6 s | The peak | 70% computing, 30% waiting | Not found. Throughput falls while cores are idle, which points at admission |
+| The first 10 s after a start | Up to 2.2 s; 7.0 s, and a lag of 6.5 s | As when warm | The writer uses 1.2 to 2.1 cores instead of 0.3 | Probably the indexes that the writer builds, and readers that start on demand |
+
 ## Wrong guesses
 
 - That the backfill's join would be the longest phase. A regression that no test could see, with three shards, took longer.
