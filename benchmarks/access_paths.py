@@ -9,7 +9,7 @@ import typer
 
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.testbed.deployments.supervised import BenchmarkReport, BenchmarkScenario, run_benchmark
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL
+from crossfeed.testbed.environment import FREIGHT_VIEW_SQL
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.interrupts import create_command_directory
 from crossfeed.testbed.load.generator import LoadRates

@@ -25,7 +25,7 @@ from pipeline_shapes import ORDER_COLUMNS, run_pgbench
 
 from crossfeed.model.spans import parse_spans
 from crossfeed.sources.postgres.client.transactions import parse_lsn
-from crossfeed.testbed.freight.environment import format_toml
+from crossfeed.testbed.environment import format_toml
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import PostgresServer

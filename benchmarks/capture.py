@@ -37,7 +37,7 @@ from crossfeed.sources.session import SessionRequest
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import CaptureRecord, ShardId
-from crossfeed.testbed.freight.environment import format_toml
+from crossfeed.testbed.environment import format_toml
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import EtcdCluster, MinioServer, PostgresServer

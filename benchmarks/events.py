@@ -39,7 +39,7 @@ from pipeline import scale_peak_rates, start_pipeline, write_config
 from pipeline_phases import PhaseTimer
 from pipeline_shapes import POSTGRES_SETTINGS, SHAPES, ShapeDatabase
 
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import MongoServer, PostgresServer, ValkeyServer

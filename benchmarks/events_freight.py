@@ -24,8 +24,8 @@ from lag_probe import TIMEOUT_SECONDS
 from pipeline import release_postgres_log, start_pipeline
 from pipeline_phases import PhaseTimer, sample_peaks
 
+from crossfeed.testbed.environment import FREIGHT_VIEW_NAME, FreightEnvironment
 from crossfeed.testbed.freight.dataset import TableState
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment
 from crossfeed.testbed.freight.tables import ORDERS, SHIPMENTS, TABLES
 from crossfeed.testbed.oracle import ViewSample, read_sample
 from crossfeed.testbed.record import annotate_rows

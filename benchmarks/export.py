@@ -17,7 +17,7 @@ from crossfeed.columnar.arena import set_arena_directory
 from crossfeed.config.export import ExportConfig
 from crossfeed.export.exporter import TableExporter
 from crossfeed.model.schema import Column
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.runner.clients import run_in_threads

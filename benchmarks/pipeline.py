@@ -20,7 +20,7 @@ from pipeline_phases import PhaseTimer
 from pipeline_shapes import OPERATOR_SHAPE, POSTGRES_SETTINGS, SHAPES, ShapeDatabase
 from worker_workloads import OPERATOR_VIEWS
 
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL, FreightEnvironment, format_toml
+from crossfeed.testbed.environment import FREIGHT_VIEW_SQL, FreightEnvironment, format_toml
 from crossfeed.testbed.freight.tables import TABLES, FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.oracle import read_sample

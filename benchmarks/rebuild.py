@@ -18,7 +18,7 @@ import pymongo
 import valkey
 from deltalake import DeltaTable, write_deltalake
 
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import ORDERS, SHIPMENTS, TIERS, FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.oracle import read_sample

@@ -23,7 +23,7 @@ import numpy as np
 import psutil
 
 from crossfeed.testbed.checks.answers import are_rows_equal
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment
+from crossfeed.testbed.environment import FREIGHT_VIEW_NAME, FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.interrupts import create_command_directory
 from crossfeed.testbed.load.generator import LoadRates

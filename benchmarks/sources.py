@@ -20,7 +20,7 @@ from crossfeed.model.concurrency import map_in_threads
 from crossfeed.sources.registry import create_source
 from crossfeed.sources.session import SessionRequest
 from crossfeed.storage.encoding import compress_table
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import TIER_NAMES, FreightSize
 from crossfeed.testbed.limits import WAREHOUSE_LIMITS
 from crossfeed.testbed.load.generator import LoadRates

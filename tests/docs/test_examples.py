@@ -9,7 +9,7 @@ import duckdb
 import psycopg
 import pytest
 
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.oracle import read_sample
 from crossfeed.testbed.pipeline import Pipeline
 from tests.docs.manual import PAGES, ROOT, list_blocks

@@ -10,7 +10,7 @@ from crossfeed.cli.status import fetch_status
 from crossfeed.config.loader import load_config
 from crossfeed.storage.export_record import read_export_records
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.record import parse_position
 from tests.export.readers import READERS, count_text_rows, open_table
 from tests.system.rebuild.support import ObservedPipeline

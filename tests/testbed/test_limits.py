@@ -10,7 +10,7 @@ from pymongo.errors import OperationFailure
 
 from crossfeed.config.loader import load_config
 from crossfeed.sources.registry import create_source
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.limits import WAREHOUSE_LIMITS, QueryLimits
 

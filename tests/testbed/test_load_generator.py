@@ -12,7 +12,7 @@ import valkey
 from deltalake import DeltaTable
 
 from crossfeed.model.errors import ConfigError, CrossfeedError
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import TABLES, FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.record import parse_position

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 
 from crossfeed.model.errors import DataError
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL
+from crossfeed.testbed.environment import FREIGHT_VIEW_SQL
 from crossfeed.testbed.oracle import Oracle, read_sample
 from crossfeed.testbed.record import CommitRecord, annotate_rows
 

@@ -10,7 +10,7 @@ from contextlib import ExitStack
 import pytest
 
 from crossfeed.testbed.deployments.source_server import SourceName
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME
+from crossfeed.testbed.environment import FREIGHT_VIEW_NAME
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.servers.ports import PortReservation
 

@@ -13,7 +13,7 @@ from rich.console import Console, RenderableType
 from rich.live import Live
 from rich.table import Table
 
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment
+from crossfeed.testbed.environment import FREIGHT_VIEW_NAME, FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadGenerator, LoadRates
 from crossfeed.testbed.oracle import read_sample

@@ -10,7 +10,7 @@ import pytest
 from crossfeed.config.loader import load_config
 from crossfeed.monitoring.report import STATUS_KEY, decode_status
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.oracle import read_sample
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.servers.ports import PortReservation

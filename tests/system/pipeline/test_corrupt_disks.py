@@ -6,7 +6,7 @@ import numpy as np
 import psutil
 
 from crossfeed.config.loader import load_config
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.oracle import read_sample
 from tests.columnar.cache_files import flip_bits, list_cache_files

@@ -5,7 +5,7 @@ import pytest
 from crossfeed.config.loader import load_config
 from crossfeed.storage.export_record import read_export_records
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.pipeline import Pipeline

@@ -1,6 +1,6 @@
 """Hot keys in a running pipeline: under load, through SIGKILL, and with other numbers of workers."""
 
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.servers import PostgresServer

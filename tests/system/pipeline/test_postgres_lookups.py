@@ -5,7 +5,7 @@ import pytest
 from crossfeed.config.loader import load_config
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import read_view_snapshot
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.pipeline import Pipeline
 from tests.system.pipeline.checks import SampleLog

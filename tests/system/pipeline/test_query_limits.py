@@ -1,6 +1,6 @@
 """A pipeline whose sources refuse requests above their limits."""
 
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.limits import QueryLimits
 from crossfeed.testbed.pipeline import Pipeline
 from tests.system.pipeline.checks import SampleLog

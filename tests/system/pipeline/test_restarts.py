@@ -10,7 +10,7 @@ from crossfeed.config.loader import load_config
 from crossfeed.storage.manifest import read_manifest
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import VIEW_RECORD_PREFIX, read_view_snapshot
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.pipeline import Pipeline

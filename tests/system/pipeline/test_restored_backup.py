@@ -9,7 +9,7 @@ from crossfeed.config.loader import load_config
 from crossfeed.storage.export_record import read_export_records
 from crossfeed.storage.history import GENERATIONS_PER_ERA, NUMBERS_PER_ERA, list_history_copies
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from tests.cli.support import list_replication_objects, run_command
 from tests.system.pipeline.checks import SampleLog
 from tests.system.rebuild.support import ObservedPipeline

@@ -2,7 +2,7 @@
 
 import pytest
 
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.pipeline import Pipeline
 from tests.system.pipeline.checks import SampleLog
 from tests.waiting import wait_until

@@ -18,7 +18,7 @@ from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import CaptureRecord
 from crossfeed.storage.segments import parse_stream_name
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.verification.verifier import verify_view
 from tests.background import run_repeatedly

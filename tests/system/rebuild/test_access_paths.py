@@ -3,7 +3,7 @@
 import pymongo
 import pytest
 
-from crossfeed.testbed.freight.environment import LOOKUP_VIEWS, FreightEnvironment
+from crossfeed.testbed.environment import LOOKUP_VIEWS, FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from tests.system.pipeline.checks import SampleLog
 from tests.system.rebuild.support import drop_slot

@@ -4,7 +4,7 @@ import pyarrow as pa
 import pytest
 
 from crossfeed.model.partitions import PARTITION_COLUMN
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from tests.system.pipeline.checks import SampleLog
 from tests.system.pipeline.damage import StoredRows, run_verify

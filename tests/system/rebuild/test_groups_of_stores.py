@@ -3,7 +3,7 @@
 import pytest
 
 from crossfeed.config.loader import load_config
-from crossfeed.testbed.freight.environment import LOOKUP_VIEWS, FreightEnvironment
+from crossfeed.testbed.environment import LOOKUP_VIEWS, FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from tests.export.readers import read_with_deltalake

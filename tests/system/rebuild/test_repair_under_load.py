@@ -5,7 +5,7 @@ import shutil
 import pymongo
 import pytest
 
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from tests.system.pipeline.checks import SampleLog

@@ -7,7 +7,7 @@ import psycopg
 import pymongo
 import pytest
 
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL, FreightEnvironment
+from crossfeed.testbed.environment import FREIGHT_VIEW_SQL, FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from tests.system.pipeline.checks import SampleLog

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME
+from crossfeed.testbed.environment import FREIGHT_VIEW_NAME
 from crossfeed.testbed.mixes.basic import BASIC_QUERIES
 from crossfeed.testbed.oracle import BaseOracle, Rows
 from crossfeed.testbed.record import Commits

@@ -14,8 +14,8 @@ from crossfeed.testbed.deployments.source_server import (
     fetch_usage,
 )
 from crossfeed.testbed.freight.dataset import Dataset
-from crossfeed.testbed.freight.loader import load_dataset
 from crossfeed.testbed.load.generator import LoadGenerator
+from crossfeed.testbed.load.loader import load_dataset
 from crossfeed.testbed.oracle import Oracle
 from crossfeed.testbed.record import CommitRecord
 from crossfeed.testbed.runner.deployment import Deployment, Export

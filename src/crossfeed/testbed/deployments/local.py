@@ -1,6 +1,6 @@
 """What the deployments on one machine share."""
 
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.load.generator import LoadGenerator, LoadRates
 from crossfeed.testbed.oracle import Oracle
 from crossfeed.testbed.runner.deployment import Deployment

@@ -20,11 +20,11 @@ from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.testbed.checks.checker import CheckResult, check_history
 from crossfeed.testbed.deployments.local import LocalDeployment
 from crossfeed.testbed.deployments.source_host import RemoteEnvironment
+from crossfeed.testbed.environment import LOOKUP_VIEWS, FreightEnvironment
 from crossfeed.testbed.faults.cluster import ENTRY_POINT, LocalCluster
 from crossfeed.testbed.faults.injector import EVICTING_RESIDENT_BYTES, FaultInjector
 from crossfeed.testbed.faults.matrix import OUTAGE_TARGETS, PARTITION_KINDS, SOURCE_KINDS, FaultSpec
 from crossfeed.testbed.faults.network import PacketFilter, enter_private_network
-from crossfeed.testbed.freight.environment import LOOKUP_VIEWS, FreightEnvironment
 from crossfeed.testbed.runner.deployment import Export
 from crossfeed.testbed.runner.history import MAX_LAG_SECONDS, History, Violation
 from crossfeed.testbed.runner.recorder import read_view_states

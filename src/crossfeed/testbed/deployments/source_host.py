@@ -22,8 +22,8 @@ import msgspec
 from crossfeed.cluster.transport.network import describe_bind_error
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import CrossfeedError
+from crossfeed.testbed.environment import PROXY_PROTOCOLS, FreightEnvironment
 from crossfeed.testbed.freight.dataset import Dataset
-from crossfeed.testbed.freight.environment import PROXY_PROTOCOLS, FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.limits import QueryLimits
 from crossfeed.testbed.load.generator import LoadGenerator, LoadRates, TableLoad

@@ -16,7 +16,7 @@ from typing import NoReturn
 import msgspec
 
 from crossfeed.model.addresses import Address
-from crossfeed.testbed.freight.environment import (
+from crossfeed.testbed.environment import (
     DEFAULT_LIMITS,
     PROXY_PROTOCOLS,
     build_server,

@@ -15,7 +15,7 @@ from crossfeed.monitoring.report import STATUS_KEY, PipelineStatus, decode_statu
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.checks.checker import CheckResult, check_history
 from crossfeed.testbed.deployments.local import LocalDeployment
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment, format_sections
+from crossfeed.testbed.environment import FREIGHT_VIEW_NAME, FreightEnvironment, format_sections
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.runner.clients import run_in_threads
 from crossfeed.testbed.runner.history import FINAL_CLIENT

@@ -11,9 +11,9 @@ from typing import Self
 
 from crossfeed.installation.binaries import get_executable
 from crossfeed.model.errors import CrossfeedError
+from crossfeed.testbed.environment import FREIGHT_VIEW_NAME, FreightEnvironment, format_sections
 from crossfeed.testbed.faults.hosts import CrossfeedNode, ErasureCodedMinioServer
 from crossfeed.testbed.faults.network import PacketFilter
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment, format_sections
 from crossfeed.testbed.servers import EtcdCluster, MinioServer, Server
 from crossfeed.testbed.servers.etcd import EtcdMember
 

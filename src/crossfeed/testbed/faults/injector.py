@@ -17,11 +17,11 @@ import psutil
 import psycopg
 
 from crossfeed.model.errors import CrossfeedError
+from crossfeed.testbed.environment import FREIGHT_VIEW_NAME, FreightEnvironment
 from crossfeed.testbed.faults.cluster import LocalCluster
 from crossfeed.testbed.faults.hosts import CrossfeedNode
 from crossfeed.testbed.faults.matrix import PARTITION_KINDS, SOURCE_KINDS, FaultSpec
 from crossfeed.testbed.faults.network import Direction, delay_sent_packets
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment
 from crossfeed.testbed.oracle import CHECKSUM_SQL, DIALECT_SQL
 from crossfeed.testbed.runner.history import FAILOVER_CLIENT, History
 from crossfeed.testbed.servers import Server

@@ -1,1 +1,1 @@
-"""The freight scenario: four tables in four stores, and the view that joins them."""
+"""The freight data: four tables in four stores."""

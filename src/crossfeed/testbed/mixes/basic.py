@@ -2,7 +2,7 @@
 
 from random import Random
 
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL
+from crossfeed.testbed.environment import FREIGHT_VIEW_SQL
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.mixes.base import Query, QueryMix
 

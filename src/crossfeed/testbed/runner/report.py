@@ -6,7 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 import msgspec
 import numpy as np
 
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME
+from crossfeed.testbed.environment import FREIGHT_VIEW_NAME
 from crossfeed.testbed.freight.tables import TABLES
 from crossfeed.testbed.limits import RequestCounts
 from crossfeed.testbed.load.generator import TableLoad

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, OrderStore, RateStore
+from crossfeed.testbed.environment import FREIGHT_VIEW_NAME, OrderStore, RateStore
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.mixes import MIXES, MixName

@@ -12,7 +12,7 @@ from collections.abc import Sequence
 
 import psycopg
 
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME
+from crossfeed.testbed.environment import FREIGHT_VIEW_NAME
 from crossfeed.testbed.mixes.fair import FairMix
 from crossfeed.testbed.runner.clients import SqlClient
 from crossfeed.testbed.runner.history import Answer, History, Read, format_row

@@ -9,7 +9,7 @@ from crossfeed.testbed.deployments.source_server import (
     build_urls,
     build_warehouse_options,
 )
-from crossfeed.testbed.freight.environment import format_sections, format_sources_and_views
+from crossfeed.testbed.environment import format_sections, format_sources_and_views
 from crossfeed.testbed.servers import MinioServer
 
 _ANALYST_NAME = _ANALYST_PASSWORD = "analyst"

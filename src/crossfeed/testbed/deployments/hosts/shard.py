@@ -21,17 +21,17 @@ from crossfeed.testbed.deployments.hosts.configuration import get_source_url, ge
 from crossfeed.testbed.deployments.hosts.context import HostContext
 from crossfeed.testbed.deployments.hosts.layout import SOURCE_TABLES, Member
 from crossfeed.testbed.deployments.source_server import LOAD_PORT_OFFSET
-from crossfeed.testbed.freight.dataset import Dataset
-from crossfeed.testbed.freight.environment import (
+from crossfeed.testbed.environment import (
     DEFAULT_LIMITS,
     PROXY_PROTOCOLS,
     build_server,
     create_erp_database,
 )
-from crossfeed.testbed.freight.loader import load_dataset
+from crossfeed.testbed.freight.dataset import Dataset
 from crossfeed.testbed.freight.tables import RATES, SHIPMENTS, TIERS
 from crossfeed.testbed.limits import WAREHOUSE_LIMITS
 from crossfeed.testbed.load.generator import LoadGenerator
+from crossfeed.testbed.load.loader import load_dataset
 from crossfeed.testbed.oracle import Oracle, SourceShard
 from crossfeed.testbed.progress import ProgressPrinter
 from crossfeed.testbed.proxy import Proxy

@@ -14,10 +14,10 @@ import pymongo
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.testbed.freight.dataset import Dataset
-from crossfeed.testbed.freight.loader import load_dataset
 from crossfeed.testbed.freight.tables import TABLES, FreightSize
 from crossfeed.testbed.limits import DOCUMENT_STORE_LIMITS, Protocol, QueryLimits, RequestCounts
 from crossfeed.testbed.load.generator import LoadGenerator, LoadRates
+from crossfeed.testbed.load.loader import load_dataset
 from crossfeed.testbed.oracle import Oracle
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.record import CommitRecord
