@@ -50,6 +50,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A partitioned worker had all of its peers quarantined](cluster/partitioned-worker-quarantines-its-peers.md)
 - [Pipelined versions kept a new view from being published](cluster/pipelining-starves-a-new-view.md)
 - [A capture's takeover made a pre-filtered view read its table again](cluster/postponed-lookups-after-a-takeover.md)
+- [A waiting publication blocked the removal that would free the bucket](cluster/publication-blocks-a-full-bucket.md)
 - [An unreachable worker kept running steps beside two slow ones](cluster/quarantined-worker-runs-steps.md)
 - [LIMIT-3: each view had its own query budget in the coordinator](cluster/query-cap-per-view.md)
 - [ROW-15 and ROW-26: no lower bound on positions survived the removal of a view](cluster/readded-view-moves-backward.md)

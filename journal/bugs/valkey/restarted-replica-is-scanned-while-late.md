@@ -24,9 +24,7 @@ After a primary's crash, without `INFO` on it, the views are `stale` for 25 s mo
 
 A replica that needs over 25 s of steady progress is still scanned. With the default backlog of 10 MB that takes a link below 400 kB/s. Its replies then equal those of
 a current replica whose crashed primary is written at that rate, so no rule can wait for one and not for the other. The view equals the URL's server, in a new generation, and is `lagging`.
-A second review found no rule either: a wait for the stored offset fails closed, but stops the views after every crash of a primary. The server that the URL names has
-lost writes that it showed, so docs/guarantees.md states the case as a limit.
-Test: `test_slow_replica_starts_a_generation_after_its_restart_without_permission_for_info`. Its first form passed by accident: the writes were one script, which a replica applies at once.
+Expected failure: `test_slow_replica_is_not_scanned_after_its_restart_without_permission_for_info`. Its first form passed by accident: the writes were one script, which a replica applies at once.
 
 ## In a cluster, the 25 s never ended
 

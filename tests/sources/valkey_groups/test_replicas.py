@@ -402,17 +402,16 @@ def forward_slowly(server):
             is_stopped.set()
 
 
-def test_slow_replica_starts_a_generation_after_its_restart_without_permission_for_info(late_standby):
-    """It cannot be told from the replica of an emptied primary. The limits of the guarantees state this."""
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="it looks like an emptied primary's replica"
+)
+def test_slow_replica_is_not_scanned_after_its_restart_without_permission_for_info(late_standby):
     replica, successor, standby = late_standby
     with forward_slowly(successor) as port:
         restart_late_replica(standby, port)
         run_commands(connect(standby), "CLIENT UNPAUSE")
-        generation, replica.source = replica.checkpoint.position.generation, build_source(standby.url)
-        wait_until(lambda: try_reopen(replica))
-        replica.read_until(lambda: True)
-        assert replica.checkpoint.position.generation > generation
-        assert replica.session.describe_unknown_lag()
+        replica.source = build_source(standby.url)
+        assert_is_not_scanned(replica)
 
 
 @pytest.mark.parametrize("has_handovers", [False, True])
