@@ -73,6 +73,8 @@ def test_table_is_exact_or_has_a_gap(database, seed):
         ("ALTER IGNORE TABLE items ADD UNIQUE (amount)", Effect.REDEFINED),
         ("ALTER TABLE items TRUNCATE PARTITION p0", Effect.REDEFINED),
         ("ALTER TABLE items ADD x int COMMENT '\\', DROP amount -- '", Effect.REDEFINED),
+        ("ALTER TABLE items COMMENT 'a' ENGINE=MyISAM COMMENT 'b'", Effect.REDEFINED),
+        ("ALTER TABLE items COMMENT 'it''s'", None),
         ("ALTER TABLE items ADD x int /*!80000 , DROP amount */", Effect.REDEFINED),
         ("ALTER TABLE other.t RENAME TO items", Effect.REDEFINED),
         ("TRUNCATE TABLE ITEMS", Effect.REDEFINED),
