@@ -191,8 +191,8 @@ def test_interrupted_installation_is_replaced_once_by_concurrent_callers(tmp_pat
 
 
 def test_unknown_executable_is_named():
-    with pytest.raises(CrossfeedError, match="'mysqld'"):
-        get_executable("mysqld")
+    with pytest.raises(CrossfeedError, match="'unknown-server'"):
+        get_executable("unknown-server")
 
 
 def test_port_that_minio_refuses_is_not_reserved(monkeypatch):
