@@ -11,3 +11,7 @@ a copy, as an edit of the catalog is, would let a restore take a served version 
 unknown, and the commit still waits.
 
 **Test:** `test_view_is_removed_from_a_bucket_that_fills_during_a_publication`
+
+The same mistake was in adding a view: the catalog's owner waited for the new group's first record. The group's own first commit now creates that.
+If the view is removed while this commit waits, it can leave a record without rows, which the next change of the catalog deletes.
+`test_view_is_removed_from_a_full_bucket_after_another_was_added` covers it.

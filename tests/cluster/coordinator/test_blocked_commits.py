@@ -90,6 +90,22 @@ def test_view_is_removed_from_a_full_bucket(cluster, bucket):
     wait_until(lambda: len(cluster.read_catalog().definitions) == 1, timeout=20)
 
 
+def test_view_is_removed_from_a_full_bucket_after_another_was_added(cluster, bucket):
+    def set_views(views):
+        cluster.write_file(cluster.coordinator, views)
+        cluster.reload_node(cluster.coordinator)
+        wait_until(lambda: {item.name for item in cluster.read_catalog().definitions} == {*views}, timeout=20)
+
+    cluster.start_all_roles(views := {"large": "FROM east.orders"})
+    cluster.wait_for_rows("large", [(1, 10), (2, 20)])
+    bucket.rejects_write = lambda path: True
+    set_views(views | VIEWS)
+    set_views(views)
+    bucket.rejects_write = lambda path: False
+    set_views(views | VIEWS)
+    cluster.wait_for_rows("ids", [(1,), (2,)])
+
+
 def test_view_is_removed_from_a_bucket_that_fills_during_a_publication(cluster, bucket):
     """The commit of a first version holds the catalog's lock."""
 

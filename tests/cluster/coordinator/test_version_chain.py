@@ -63,6 +63,7 @@ def commit_two_versions(storage, run=asyncio.run, membership=None, replicas=None
     compile_kernels()
     membership = membership or Membership(RANGE_COUNT, 0, 0.0)
     record = open_group_record(storage, read_view_snapshot(storage.metadata), 1, 1)
+    record.write(record.value)
     store = GroupStore(storage, record, "view", membership)
     worker = Worker(SimpleNamespace(request=storage.objects.run_step), None)
     chain = VersionChain(

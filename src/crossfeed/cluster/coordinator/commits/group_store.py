@@ -24,6 +24,7 @@ from crossfeed.storage.export_record import read_export_pins
 from crossfeed.storage.group_record import Frozen, GroupRecord
 from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import Manifest, ManifestRef, choose_part_count, read_manifest
+from crossfeed.storage.metadata_store import ABSENT
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import ViewSnapshot, get_view_key
@@ -52,11 +53,14 @@ class _Merge:
 def open_group_record(
     storage: PipelineStorage, views: ViewSnapshot, group: int, epoch: int
 ) -> OwnedRecord[GroupRecord]:
-    """Create the group's record, or continue the one in `views`, which was read after the fencing."""
+    """Continue the group's record in `views`, which was read after the fencing.
+
+    A new group's first commit creates it. A write here would block the catalog while the bucket is full.
+    """
     key = get_view_key(group)
     if stored := views.groups.get(group):
         return OwnedRecord(storage.metadata, key, replace(stored, epoch=epoch), views.record_revisions[group])
-    return OwnedRecord.acquire(storage.metadata, key, GroupRecord, lambda _: GroupRecord(group, epoch))
+    return OwnedRecord(storage.metadata, key, GroupRecord(group, epoch), ABSENT)
 
 
 class GroupStore:
