@@ -167,7 +167,7 @@ def test_shards_with_different_passwords_get_different_variables(monkeypatch):
     ]
 
 
-@pytest.mark.parametrize("argument", ["host=h password=hunter2", "mysql://u:hunter2@h/db"])
+@pytest.mark.parametrize("argument", ["host=h password=hunter2", "oracle://u:hunter2@h/db"])
 def test_invalid_argument_is_not_quoted(argument):
     with pytest.raises(ConfigError, match="argument 1 is neither") as raised:
         parse_arguments([argument])
