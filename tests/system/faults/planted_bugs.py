@@ -55,11 +55,11 @@ def plant_no_fencing():
 
     write, add_capture_report = OwnedRecord.write, Membership._add_capture_report
 
-    def overwrite_record(self, value):
+    def overwrite_record(self, *arguments):
         is_owner = hasattr(self, "has_written")
         while True:
             try:
-                write(self, value)
+                write(self, *arguments)
                 self.has_written = True
                 return
             except FencedError:
