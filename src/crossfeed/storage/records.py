@@ -211,6 +211,20 @@ class CaptureRecord(msgspec.Struct, frozen=True):
         return self.complete_at if is_at_end else 0.0
 
 
+_MAX_DESCRIBED_BUILD_COUNT = 10_000
+_described_builds: dict[int, tuple[GroupRecord, ViewDefinition, ViewRecord]] = {}
+
+
+def _describe_build(group: GroupRecord, definition: ViewDefinition) -> ViewRecord:
+    """Each transaction of a gateway reads a snapshot, in which most records are the objects of the last."""
+    known = _described_builds.get(definition.build)
+    if known is None or known[0] is not group or known[1] is not definition:
+        if len(_described_builds) >= _MAX_DESCRIBED_BUILD_COUNT:
+            _described_builds.clear()
+        known = _described_builds[definition.build] = (group, definition, group.describe_build(definition))
+    return known[2]
+
+
 @dataclass(frozen=True)
 class ViewSnapshot:
     """The catalog and the records, as they were at one moment.
@@ -232,7 +246,7 @@ class ViewSnapshot:
     def from_groups(catalog: Catalog, groups: dict[int, GroupRecord]) -> "ViewSnapshot":
         def describe_builds(definitions: Iterable[ViewDefinition]) -> dict[int, ViewRecord]:
             return {
-                item.build: group.describe_build(item)
+                item.build: _describe_build(group, item)
                 for item in definitions
                 if (group := groups.get(item.group)) and group.has_build(item.build)
             }
