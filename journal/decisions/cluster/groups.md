@@ -60,6 +60,9 @@ Other work kept the machine's load average between 80 and 200 on 32 cores, so no
 **Groups are not the default.** That waits for three measurements on an idle machine: the others' lag while a view is added, the one-view benchmark against the last release, and the fault matrix with `--group`.
 The intended rule: views that read a common view, or one table of a million rows, are related. A view stays in its default group for good, so a view that links two groups joins one and moves no other.
 
+The commits 71895ac7 and dc8c70b4 of main's history implement that rule, and are not in the tree. Before they are cherry-picked, `_plan_default_groups` and `assign_groups` must skip unpublished builds with
+`is_isolated`, or a view that has left its group after a failure would return at once.
+
 ## Wrong guesses
 
 - That a build has a record as soon as it is in the catalog. It now joins its group in a later commit, and a rebuild that had copied a damaged mirror was not restarted in that interval. An existing test found it.
