@@ -14,6 +14,7 @@ from crossfeed.cluster.coordinator.builds.upgrades import request_upgrade_repair
 from crossfeed.cluster.coordinator.catalog_owner import CatalogOwner
 from crossfeed.cluster.coordinator.commits.group_store import GroupStore, open_group_record
 from crossfeed.cluster.coordinator.commits.history_cleanup import delete_earlier_eras, delete_old_copies
+from crossfeed.cluster.coordinator.nodes.capture_service import CaptureMessage, CaptureService
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.query_nodes import QueryNodeCoordinator
 from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
@@ -31,17 +32,14 @@ from crossfeed.cluster.runtime.node import Node
 from crossfeed.cluster.runtime.recovery import is_view_object_of_earlier_era
 from crossfeed.cluster.transport.connection import Connection
 from crossfeed.cluster.transport.messages import (
-    CaptureReport,
     ClockRead,
     LeaseOverdue,
     LookUpRows,
     Message,
     ReadClock,
     ReadHead,
-    ReadViews,
     ViewReport,
 )
-from crossfeed.cluster.transport.view_relay import ViewRelay
 from crossfeed.model.addresses import Address
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import ConfigError, FencedError, TransientError
@@ -243,7 +241,7 @@ async def run_coordinator(
     metadata: MetadataStore | None = None
     connections: set[Connection] = set()
     segments = SegmentCache(node.storage.objects)
-    view_relay = ViewRelay(node.storage.metadata)
+    captures = CaptureService(node.storage.metadata, segments, node.config.cluster.version_interval_seconds)
 
     async def handle_message(connection: Connection, message: Message, payload: bytes) -> Message | None:
         if membership is None:
@@ -255,12 +253,11 @@ async def run_coordinator(
         elif isinstance(message, ReadClock):
             connections.add(connection)  # A standby sends nothing else.
             return ClockRead(membership.get_time())
-        elif isinstance(message, ReadViews):
-            return await view_relay.read_views(message)
+        elif isinstance(message, CaptureMessage):
+            connections.add(connection)
+            return await captures.handle_message(membership, connection, message)
         else:
             connections.add(connection)
-            if isinstance(message, CaptureReport):
-                segments.add_headers(message.segments)
             membership.handle_message(connection, message)
         return None
 
@@ -291,6 +288,7 @@ async def run_coordinator(
         )
         standby_task.cancel()
         lease_reporter = asyncio.create_task(report_overdue_lease(lease))
+        silence_detector = asyncio.create_task(captures.detect_silences())
         settings_relay = asyncio.create_task(
             relay_settings_requests(node.storage.metadata, watcher, connections)
         )
@@ -315,6 +313,7 @@ async def run_coordinator(
             raise _get_first_error(errors) from None
         membership = metadata = None
         lease_reporter.cancel()
+        silence_detector.cancel()
         settings_relay.cancel()
         lease.abandon()
         while connections:

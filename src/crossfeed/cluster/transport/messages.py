@@ -116,6 +116,7 @@ class CaptureReport(_Message, frozen=True):
         unreadable_object_names: The objects of views that a repair has found missing or corrupt.
         catalog_revision: No session that has written to `record` followed a later catalog.
         warnings: The previous URLs that may still have a replication slot.
+        revision: That of `record` in the metadata store, or an earlier one.
     """
 
     shard_id: ShardId
@@ -130,6 +131,31 @@ class CaptureReport(_Message, frozen=True):
     unreadable_object_names: tuple[str, ...] = ()
     catalog_revision: int = 0
     warnings: tuple[str, ...] = ()
+    revision: int = 0
+
+
+class RegisterBatch(_Message, frozen=True):
+    """Store `report.record` in place of the one with `report.revision`, and then adopt `report`."""
+
+    report: CaptureReport
+
+
+class BatchRegistered(_Message, frozen=True):
+    """`revision` is None if the write has failed, or has an unknown outcome."""
+
+    revision: int | None
+
+
+class CaptureHeartbeat(_Message, frozen=True):
+    """The holder of the shard's lease is running, and has nothing to report."""
+
+    shard_id: ShardId
+
+
+class WaitForCaptureLoss(_Message, frozen=True):
+    """A standby's request. The reply comes when the shard's capture has become silent."""
+
+    shard_id: ShardId
 
 
 class ReadViews(_Message, frozen=True):
@@ -519,6 +545,10 @@ Message = (
     | LeaseOverdue
     | CompactorHello
     | CaptureReport
+    | RegisterBatch
+    | BatchRegistered
+    | CaptureHeartbeat
+    | WaitForCaptureLoss
     | ReadViews
     | ViewsRead
     | LookUpRows

@@ -220,7 +220,10 @@ class Membership(WorkerPool):
         known = self.captures.get(report.shard_id)
         if report.catalog_revision > self._catalog_revision:
             self.deferred_reports[connection] = report
-        elif known is None or known.record.writer <= report.record.writer:
+        elif known is None or (known.record.writer, known.revision) <= (
+            report.record.writer,
+            report.revision,
+        ):
             self.captures[report.shard_id] = report
             self.capture_connections[report.shard_id] = connection
             self._capture_seen_at[report.shard_id] = time.monotonic()
