@@ -53,7 +53,8 @@ class LocalCluster:
             self.hot_key_row_count,
             memory_limit=self.memory_limit,
         )
-        results = run_local_step(self.dataflows, step, changes, look_up)
+        is_staged = not has_partial_moves and len(self._versions) % 3 == 0
+        results = run_local_step(self.dataflows, step, changes, look_up, is_staged=is_staged)
         self._next_row_id = max(result.next_row_id for result in results)
         self.hot_keys = advance_hot_keys(self.hot_keys, self.list_hot_key_reports(results))
         self.errors = merge_errors(result.errors[self.plan.view.name] for result in results)

@@ -6,7 +6,7 @@ all ranges have the same rounds.
 """
 
 from collections import defaultdict
-from collections.abc import Generator, Mapping, Sequence
+from collections.abc import Collection, Generator, Mapping, Sequence
 from graphlib import TopologicalSorter
 from typing import Any
 
@@ -14,6 +14,7 @@ from crossfeed.engine.distribution.routing import Channel, Delivery, Received, R
 from crossfeed.engine.distribution.shared_hot_keys import HotKeyRules
 from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.graph import list_operators
+from crossfeed.engine.mirrors.change_routing import stage_inputs
 from crossfeed.engine.mirrors.partial_mirror import Lookups
 from crossfeed.engine.operators.base import ExclusiveRound, Operator, OperatorResult, OperatorRun, RangeState
 from crossfeed.engine.relations.layout import RelationLayout, build_layouts
@@ -54,6 +55,7 @@ class Dataflow:
         conflicts with the new `HotKeyRules`.
         """
         self.layouts = {name: layout for plan in plans for name, layout in build_layouts(plan).items()}
+        self._mirrors = list({mirror.name: mirror for plan in plans for mirror in plan.mirrors}.values())
         view_names = {plan.view.name for plan in plans}
         for name in self.relations.keys() - self.layouts.keys():
             del self.relations[name]
@@ -79,21 +81,32 @@ class Dataflow:
         """Return the partitions of a relation that this dataflow holds."""
         return PartitionRange() if self.layouts[relation_name].is_replicated else self._range
 
+    def stage_inputs(
+        self, inputs: dict[Channel, Changes], partial_names: Collection[str]
+    ) -> Generator[Round, Any, Received]:
+        """Exchange the `inputs` of a later step. Unlike all other methods, it may run beside a step."""
+        return stage_inputs(self._mirrors, inputs, partial_names, self._router)
+
     def run_step(
-        self, step: Step, inputs: dict[Channel, Changes], write_delta: WriteDelta | None = None
+        self,
+        step: Step,
+        inputs: dict[Channel, Changes],
+        write_delta: WriteDelta | None = None,
+        staged: Received | None = None,
     ) -> Generator[Round | Lookups, Any, StepResult]:
         """Run one step. A `yield` gives a request and takes its reply.
 
         `inputs` are the changes that this range has read, by mirror name and shard, and are consumed. Within
         one step, all changes to one key of a shard must be in the inputs of one range. The deltas that this
         range stores go to `write_delta` in parts of bounded size, or else are all in the result.
+        The result of `stage_inputs` may replace the `inputs`, in all ranges or in none.
         """
         self._last_version = None
         parts: dict[str, list[Delta]] = defaultdict(list)
         write_delta = write_delta or (
             lambda name, delta: parts[name].append(Delta(delta.deleted, delta.inserted))
         )
-        context = StepContext(step, inputs, self._router, write_delta)
+        context = StepContext(step, inputs, self._router, write_delta, staged)
         results = yield from self._run_operators(context)
         self._write_owned_deltas(context)
         deltas = {

@@ -9,7 +9,7 @@ import numpy as np
 from crossfeed.columnar.arrays import Indexes
 from crossfeed.columnar.indexed_table import NO_LIMIT, IndexedTable
 from crossfeed.config.pipeline import DEFAULT_STEP_MEMORY_BYTES
-from crossfeed.engine.distribution.routing import Channel, Router
+from crossfeed.engine.distribution.routing import Channel, Received, Router
 from crossfeed.engine.joins.fill import Fill
 from crossfeed.engine.joins.tuples import Tuples
 from crossfeed.engine.mirrors.partial_mirror import PartialAccess
@@ -83,8 +83,14 @@ class StepContext:
     """Operators remove their `inputs`, and add to `lookups`, `hot_key_reports` and `watermarks`."""
 
     def __init__(
-        self, step: Step, inputs: dict[Channel, Changes], router: Router, write_delta: WriteDelta
+        self,
+        step: Step,
+        inputs: dict[Channel, Changes],
+        router: Router,
+        write_delta: WriteDelta,
+        staged: Received | None = None,
     ) -> None:
+        self._staged = staged
         self.write_delta = write_delta
         self.step = step
         self.inputs = inputs
@@ -95,6 +101,12 @@ class StepContext:
         self._router = router
         self._shared_searches: dict[Hashable, Tuples] = {}
         self._reserved_size = 0
+
+    def take_staged_rows(self, mirror_name: str) -> Received | None:
+        """Remove and return what this range has received for a mirror, if the step's inputs were staged."""
+        if (staged := self._staged) is None:
+            return None
+        return {channel: staged.pop(channel) for channel in list(staged) if channel[0] == mirror_name}
 
     def get_batch_row_count(self, relations: Iterable[IndexedTable] = (), row_size: int = 0) -> int:
         """Return how many rows to process at once, if each has a row of `relations` and `row_size` bytes."""

@@ -102,13 +102,22 @@ class LayerWriter:
         self._flush_object()
         return tuple(self._pieces)
 
+    def can_defer(self, max_size: int) -> bool:
+        return self._builder.size <= max_size and all(
+            piece.extent.object_name == self._builder.name for piece in self._pieces
+        )
+
     def finish_or_defer(self, max_size: int) -> tuple[Layer, bytes]:
         """Like `finish`, but return up to `max_size` bytes unwritten, for `bundle_layers`."""
-        if self._builder.size <= max_size and all(
-            p.extent.object_name == self._builder.name for p in self._pieces
-        ):
+        if self.can_defer(max_size):
             return tuple(self._pieces), self._builder.get_data()
         return self.finish(), b""
+
+    def finish_unwritten(self) -> tuple[Layer, dict[str, bytes]]:
+        """Like `finish`, but return the last object by name, for the caller to write."""
+        return tuple(self._pieces), {
+            self._builder.name: self._builder.get_data()
+        } if self._builder.size else {}
 
     def _add_pieces(self, relation: str, kind: PieceKind, tables: Sequence[pa.Table]) -> None:
         table = pa.concat_tables(tables)

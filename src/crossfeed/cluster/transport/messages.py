@@ -388,6 +388,8 @@ class LookupTarget(msgspec.Struct, frozen=True):
     page_tokens: dict[int, bytes] = {}
 
 
+STAGING_STEP_INDEX = -1
+"""Marks the `ExchangeData` of a `StageInputs`."""
 MAX_REVERSIBLE_STEP_COUNT = 2
 """The steps of one version that a replica can roll back without being loaded again."""
 
@@ -403,6 +405,8 @@ class RunStep(_Message, frozen=True):
         max_deferred_size: The largest share of a layer that the range may leave to the sender to write.
         plan_revision: That of the plans which the replica must have.
         narrowed_tables: By the name of a mirror, the columns that are still captured. The others become NULL.
+        staged_attempt: That of the `StageInputs` whose rows replace `reads`.
+        defers_writes: Whether the reply may precede the write of the range's last object. See `FlushWrites`.
     """
 
     replica_id: ReplicaId
@@ -418,6 +422,38 @@ class RunStep(_Message, frozen=True):
     max_deferred_size: int = 0
     plan_revision: int = 0
     narrowed_tables: dict[str, TableSchema] = {}
+    staged_attempt: Attempt | None = None
+    defers_writes: bool = False
+
+
+class StageInputs(_Message, frozen=True):
+    """Read the inputs of a later step, and exchange them by key, while earlier steps run.
+
+    That step has no partial moves, and may be sent before this request's reply. It discards the rows of lower
+    attempts, and `SynchronizeReplica` discards all. The fields are those of `RunStep`.
+
+    Attributes:
+        peers: For a step that is not relayed.
+        filtered_mirrors: The keys of the step's `partial_accesses`.
+    """
+
+    replica_id: ReplicaId
+    attempt: Attempt
+    peers: dict[int, Address]
+    reads: list[tuple[Channel, Extent]]
+    narrowed_tables: dict[str, TableSchema] = {}
+    filtered_mirrors: frozenset[str] = frozenset()
+
+    @property
+    def step_index(self) -> int:
+        return STAGING_STEP_INDEX
+
+
+class FlushWrites(_Message, frozen=True):
+    """Wait until the objects of the steps of `attempt` with `defers_writes` are durable. Send it once."""
+
+    replica_id: ReplicaId
+    attempt: Attempt
 
 
 class MirrorActivity(msgspec.Struct, frozen=True, array_like=True):
@@ -573,6 +609,8 @@ Message = (
     | SynchronizeReplica
     | ReleaseReplica
     | RunStep
+    | StageInputs
+    | FlushWrites
     | StepDone
     | RunGroupStep
     | GroupStepDone

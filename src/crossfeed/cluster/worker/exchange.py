@@ -10,13 +10,23 @@ import pyarrow as pa
 
 from crossfeed.cluster.runtime.node import ignore_message, wait_for_event
 from crossfeed.cluster.transport.connection import Connection, PeerUnreachableError
-from crossfeed.cluster.transport.messages import Attempt, Done, ExchangeData, ReplicaId, RunStep, StepDone
+from crossfeed.cluster.transport.messages import (
+    STAGING_STEP_INDEX,
+    Attempt,
+    Done,
+    ExchangeData,
+    ReplicaId,
+    RunStep,
+    StageInputs,
+    StepDone,
+)
 from crossfeed.cluster.transport.network import Network
 from crossfeed.engine.distribution.routing import Message, Round
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.encoding import deserialize_table, serialize_table
 
+_Request = RunStep | StageInputs
 _RoundId = tuple[Attempt, int, int]
 StepPeers = dict[Address, Connection]
 """The connections over which one range has sent the messages of one step."""
@@ -50,22 +60,25 @@ class Exchange:
         self._network = network
         self._connections: dict[Address, Connection] = {}
         self._used_at: dict[Address, float] = {}
-        self._last_peers: dict[ReplicaId, StepPeers] = {}
+        self._last_peers: dict[object, StepPeers] = {}
         self._connect_locks: dict[Address, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._inboxes: dict[ReplicaId, dict[_RoundId, _Inbox]] = defaultdict(lambda: defaultdict(_Inbox))
 
     async def run_round(
-        self, request: RunStep, round_index: int, outgoing: Round, peers: StepPeers
+        self, request: _Request, round_index: int, outgoing: Round, peers: StepPeers
     ) -> list[Message]:
         """`peers` is empty at the step's first round."""
         round_id = (request.attempt, request.step_index, round_index)
         inboxes = self._inboxes[request.replica_id]
-        for abandoned_id in [item for item in inboxes if item < round_id]:
-            del inboxes[abandoned_id]
+        if isinstance(request, RunStep):
+            self._last_peers[request.replica_id] = peers
+            for abandoned_id in [
+                item for item in inboxes if item < round_id and item[1] != STAGING_STEP_INDEX
+            ]:
+                del inboxes[abandoned_id]
         inbox = inboxes[round_id]
         inbox.sender_count = outgoing.sender_count
         inbox.check_completion()
-        self._last_peers[request.replica_id] = peers
         await self._add_peers(peers, {request.peers[index] for index in outgoing.messages})
         for range_index, message in outgoing.messages.items():
             self._send_message(request, round_id, range_index, message, peers)
@@ -101,6 +114,23 @@ class Exchange:
         self._inboxes.pop(replica_id, None)
         self._last_peers.pop(replica_id, None)
 
+    def discard_staged_messages(self, replica_id: ReplicaId, last_attempt: Attempt) -> None:
+        inboxes = self._inboxes[replica_id]
+        for round_id in [
+            item for item in inboxes if item[0] <= last_attempt and item[1] == STAGING_STEP_INDEX
+        ]:
+            del inboxes[round_id]
+
+    @contextmanager
+    def track_staging_peers(self) -> Iterator[StepPeers]:
+        """Return an empty `StepPeers`, whose connections count as used within the block."""
+        key, peers = object(), StepPeers()
+        self._last_peers[key] = peers
+        try:
+            yield peers
+        finally:
+            del self._last_peers[key]
+
     def _close_idle_connections(self) -> None:
         """Once steps are relayed, the heartbeats to the former peers would outnumber all other messages."""
         now = time.monotonic()
@@ -117,7 +147,7 @@ class Exchange:
         inbox.check_completion()
 
     def _send_message(
-        self, request: RunStep, round_id: _RoundId, range_index: int, message: Message, peers: StepPeers
+        self, request: _Request, round_id: _RoundId, range_index: int, message: Message, peers: StepPeers
     ) -> None:
         receiver_id = request.replica_id._replace(range_index=range_index)
         sender_index, address = request.replica_id.range_index, request.peers[range_index]

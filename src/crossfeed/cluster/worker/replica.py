@@ -12,15 +12,17 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.transport.messages import (
     MAX_REVERSIBLE_STEP_COUNT,
+    Attempt,
     MirrorActivity,
     ReplicaId,
     RunStep,
+    StageInputs,
     StepDone,
 )
 from crossfeed.cluster.worker.lookups import Request, StepLookups
 from crossfeed.cluster.worker.segment_reader import SegmentReader
 from crossfeed.engine.dataflow import Dataflow
-from crossfeed.engine.distribution.routing import Channel
+from crossfeed.engine.distribution.routing import Channel, Received, Round
 from crossfeed.model.changes import Changes, add_null_columns, concatenate_changes
 from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, TransientError
@@ -75,16 +77,35 @@ class Replica:
             self._probe_store()
             self._reach_manifest(head, head.sequence)
 
-    def run_step(self, request: RunStep) -> Generator[Request, Any, StepDone]:
-        """Read the inputs, run the dataflow's rounds of exchange, and store the deltas."""
-        with self._clear_after_internal_error():
-            try:
-                return (yield from self._run_rounds(request))
-            except TransientError:
-                self._probe_prefix = request.attempt.get_object_name(
-                    self._id.build, f"probe-{self._id.range_index}"
-                )
-                raise
+    def run_step(
+        self, request: RunStep, staged: Received | None = None, unwritten: dict[str, bytes] | None = None
+    ) -> Generator[Request, Any, StepDone]:
+        """Read the inputs, run the dataflow's rounds of exchange, and store the deltas.
+
+        With `unwritten`, the last object is added to that, for the caller to pass to `write_objects`.
+        """
+        with self._clear_after_internal_error(), self._probe_after_error(request.attempt):
+            return (yield from self._run_rounds(request, staged, unwritten))
+
+    def stage_inputs(self, request: StageInputs) -> Generator[Round, Any, Received]:
+        """Return the `staged` rows of a later step. Any thread may call it at any time."""
+        with self._probe_after_error(request.attempt):
+            dataflow, inputs = self._dataflow, self._read_inputs(request)
+        return (yield from dataflow.stage_inputs(inputs, request.filtered_mirrors))
+
+    def write_objects(self, attempt: Attempt, objects: dict[str, bytes]) -> None:
+        """Any thread may call it at any time."""
+        with self._probe_after_error(attempt):
+            for name, data in objects.items():
+                self._store.put(name, data)
+
+    @contextmanager
+    def _probe_after_error(self, attempt: Attempt) -> Iterator[None]:
+        try:
+            yield
+        except TransientError:
+            self._probe_prefix = attempt.get_object_name(self._id.build, f"probe-{self._id.range_index}")
+            raise
 
     def _probe_store(self) -> None:
         """After a step has failed here, raise until the object store works, so that a standby runs the range.
@@ -143,7 +164,9 @@ class Replica:
         while len(self._versions) > 1 and self._versions[1].sequence <= sequence:
             del self._versions[0]
 
-    def _run_rounds(self, request: RunStep) -> Generator[Request, Any, StepDone]:
+    def _run_rounds(
+        self, request: RunStep, staged: Received | None, unwritten: dict[str, bytes] | None
+    ) -> Generator[Request, Any, StepDone]:
         if request.plan_revision != self._plan_revision or self._has_new_plans:
             raise TransientError(f"the replica lacks the plans of revision {request.plan_revision}")
         if request.step_index == 0:
@@ -169,7 +192,7 @@ class Replica:
             if self._dataflow.layouts[name].table:
                 totals[name] += delta.inserted.num_rows, delta.inserted.nbytes, delta.deleted.num_rows
 
-        run = self._dataflow.run_step(request.step, self._read_inputs(request), write_delta)
+        run = self._dataflow.run_step(request.step, self._read_inputs(request), write_delta, staged)
         result = yield from lookups.serve(run)
         mirrors = {
             name: MirrorActivity(
@@ -182,8 +205,12 @@ class Replica:
             for name in {*totals, *result.lookups}
             for inserted_count, inserted_size, deleted_count in [totals[name].tolist()]
         }
-        with record_wait("object writes"):
-            share, data = writer.finish_or_defer(request.max_deferred_size)
+        if unwritten is None or writer.can_defer(request.max_deferred_size):
+            with record_wait("object writes"):
+                share, data = writer.finish_or_defer(request.max_deferred_size)
+        else:
+            (share, objects), data = writer.finish_unwritten(), b""
+            unwritten |= objects
         pieces = [replace(p, partitions=self._dataflow.get_held_range(p.relation)) for p in share]
         done = StepDone(
             tuple(pieces),
@@ -201,14 +228,14 @@ class Replica:
         self._has_new_plans = False
         return Dataflow(self._plans, self._ranges, self._id.range_index)
 
-    def _read_inputs(self, request: RunStep) -> dict[Channel, Changes]:
+    def _read_inputs(self, request: RunStep | StageInputs) -> dict[Channel, Changes]:
         parts = defaultdict(list)
         extents = [extent for _, extent in request.reads]
         with record_wait("object reads"):
             all_changes = self._segments.read_parts(extents)
         for (channel, _), changes in zip(request.reads, all_changes, strict=True):
-            table = self._dataflow.layouts[channel[0]].table
-            assert table is not None
+            if not (layout := self._dataflow.layouts.get(channel[0])) or not (table := layout.table):
+                raise TransientError(f"the replica lacks the mirror {channel[0]}")
             if narrowed := request.narrowed_tables.get(channel[0]):
                 changes = changes.conform_to(narrowed)
                 changes = dataclasses.replace(

@@ -6,7 +6,7 @@ import functools
 import itertools
 import os
 import time
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Coroutine, Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import Any, TypeVar
@@ -18,7 +18,9 @@ from crossfeed.cluster.runtime.health import measure_delay
 from crossfeed.cluster.runtime.node import CoordinatorLink, Node
 from crossfeed.cluster.transport.connection import Connection, PeerUnreachableError
 from crossfeed.cluster.transport.messages import (
+    Attempt,
     ExchangeData,
+    FlushWrites,
     GroupStepDone,
     Message,
     NodeProbed,
@@ -29,31 +31,43 @@ from crossfeed.cluster.transport.messages import (
     ReplicaId,
     RunGroupStep,
     RunStep,
+    StageInputs,
     StepDone,
     SynchronizeReplica,
     WorkerHello,
 )
 from crossfeed.cluster.worker.exchange import Exchange, StepPeers
-from crossfeed.cluster.worker.lookups import LookupBatch, Request
+from crossfeed.cluster.worker.lookups import LookupBatch
 from crossfeed.cluster.worker.replica import Replica
 from crossfeed.cluster.worker.segment_reader import SegmentReader
 from crossfeed.columnar.allocators import start_releasing_free_memory
+from crossfeed.engine.distribution.routing import Received, Round
 from crossfeed.engine.warmup import compile_kernels
+from crossfeed.model.addresses import Address
 from crossfeed.model.concurrency import map_concurrently
 from crossfeed.model.errors import LocalDiskError, TransientError
 from crossfeed.model.spans import record_span, record_wait
 from crossfeed.storage.layers import bundle_layers
 
+RequestT = TypeVar("RequestT")
 ResultT = TypeVar("ResultT")
 
 _SYNCHRONIZATION_NICENESS = 10
+_MAX_UNFLUSHED_ATTEMPT_COUNT = 16
 
 
 class _HostedReplica:
-    """A replica and its thread. The thread runs calls in order, even those of a cancelled request."""
+    """A replica and its thread. The thread runs calls in order, even those of a cancelled request.
+
+    Attributes:
+        stagings: By attempt, the tasks of the `StageInputs` that no step has used yet.
+        writes: By attempt, the tasks that no `FlushWrites` has awaited yet.
+    """
 
     def __init__(self, replica: Replica) -> None:
         self.replica = replica
+        self.stagings: dict[Attempt, asyncio.Task[Received]] = {}
+        self.writes: dict[Attempt, list[asyncio.Task[None]]] = {}
         self._executor = ThreadPoolExecutor(1)
         self._request_task: asyncio.Task[Any] | None = None
         self._busy_seconds = 0.0
@@ -81,11 +95,18 @@ class _HostedReplica:
         return result
 
 
-def _advance_step(rounds: Generator[Any, Any, StepDone], received: object) -> Request | StepDone:
+def _advance_step(rounds: Generator[RequestT, Any, ResultT], received: object) -> RequestT | ResultT:
     try:
         return rounds.send(received)
     except StopIteration as stop:
         return stop.value
+
+
+def _start_task(coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
+    """Start a task whose error is not logged if no request awaits it."""
+    task = asyncio.create_task(coroutine)
+    task.add_done_callback(lambda _: task.cancelled() or task.exception())
+    return task
 
 
 def _format_step_key(request: RunStep) -> str:
@@ -97,7 +118,7 @@ def _call_at_low_priority(function: Callable[[], None]) -> None:
         executor.submit(function).result()
 
 
-class _Worker:
+class Worker:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._compute_lock = ComputeLock()
@@ -106,10 +127,14 @@ class _Worker:
         self._exchange = Exchange(node.network)
         self._replicas: dict[ReplicaId, _HostedReplica] = {}
 
-    async def run(self) -> None:
+    async def listen(self) -> Address:
         node = self._node
         address = await node.network.listen(node.listen_address, node.advertised_host, self._handle_message)
         self._exchange.own_address = address
+        return address
+
+    async def run(self) -> None:
+        node, address = self._node, await self.listen()
 
         def create_hello() -> WorkerHello:
             replicas = self._replicas.items()
@@ -129,6 +154,14 @@ class _Worker:
             case RunGroupStep():
                 with self._report_disk_errors():
                     return await self._run_group_step(connection, message)
+            case StageInputs():
+                await self._start_staging(message)
+            case FlushWrites():
+                if (
+                    writes := self._get_replica(message.replica_id).writes.pop(message.attempt, None)
+                ) is None:
+                    raise TransientError("the worker has run no step of the attempt")
+                await asyncio.gather(*writes)
             case QueryReplica():
                 hosted = self._replicas.get(message.replica_id)
                 return ReplicaActivity(
@@ -143,6 +176,7 @@ class _Worker:
                     await self._synchronize_replica(message)
             case ReleaseReplica() if hosted := self._replicas.pop(message.replica_id, None):
                 hosted.supersede_request()
+                self._discard_stagings(hosted, message.replica_id)
                 self._exchange.discard_messages(message.replica_id)
         return None
 
@@ -162,6 +196,7 @@ class _Worker:
             self._replicas[request.replica_id] = _HostedReplica(replica)
         hosted = self._replicas[request.replica_id]
         hosted.supersede_request()
+        self._discard_stagings(hosted, request.replica_id)
         synchronize = functools.partial(
             hosted.replica.synchronize, request.head, request.plans, request.plan_revision
         )
@@ -197,11 +232,53 @@ class _Worker:
         with record_span("step", _format_step_key(request)):
             return await self._run_rounds(coordinator, request)
 
-    async def _run_rounds(self, coordinator: Connection, request: RunStep) -> StepDone:
-        if not (hosted := self._replicas.get(request.replica_id)):
+    def _get_replica(self, replica_id: ReplicaId) -> _HostedReplica:
+        if not (hosted := self._replicas.get(replica_id)):
             raise TransientError("the worker does not hold the replica")
+        return hosted
+
+    def _start_staging(self, request: StageInputs) -> asyncio.Task[Received]:
+        hosted = self._get_replica(request.replica_id)
+        hosted.stagings[request.attempt] = _start_task(self._stage_inputs(hosted, request))
+        return hosted.stagings[request.attempt]
+
+    async def _stage_inputs(self, hosted: _HostedReplica, request: StageInputs) -> Received:
+        rounds, round_indexes = hosted.replica.stage_inputs(request), itertools.count()
+        key = request.attempt.get_object_name(request.replica_id.build, "inputs")
+        with record_span("stage inputs", key), self._exchange.track_staging_peers() as peers:
+            output = await asyncio.to_thread(_advance_step, rounds, None)
+            while isinstance(output, Round):
+                with record_wait("other workers"):
+                    received = await self._exchange.run_round(request, next(round_indexes), output, peers)
+                output = await asyncio.to_thread(_advance_step, rounds, received)
+                del received
+            await self._exchange.confirm_delivery(peers)
+        return output
+
+    def _discard_stagings(
+        self, hosted: _HostedReplica, replica_id: ReplicaId, last_attempt: Attempt | None = None
+    ) -> None:
+        """Discard those up to `last_attempt`, or all."""
+        if last_attempt := last_attempt or max(hosted.stagings, default=None):
+            for attempt in [item for item in hosted.stagings if item <= last_attempt]:
+                hosted.stagings.pop(attempt).cancel()
+            self._exchange.discard_staged_messages(replica_id, last_attempt)
+
+    async def _take_staged_rows(self, hosted: _HostedReplica, request: RunStep) -> Received | None:
+        if not (attempt := request.staged_attempt):
+            return None
+        if not (task := hosted.stagings.get(attempt)):
+            raise TransientError("the worker lacks the step's staged inputs")
+        with record_wait("staged inputs"):
+            staged = await task
+        self._discard_stagings(hosted, request.replica_id, attempt)
+        return staged
+
+    async def _run_rounds(self, coordinator: Connection, request: RunStep) -> StepDone:
+        hosted = self._get_replica(request.replica_id)
         hosted.supersede_request()
-        rounds = hosted.replica.run_step(request)
+        unwritten: dict[str, bytes] | None = {} if request.defers_writes else None
+        rounds = hosted.replica.run_step(request, await self._take_staged_rows(hosted, request), unwritten)
         round_indexes, peers = itertools.count(), StepPeers()
         output = await hosted.call(self._compute_lock, _advance_step, rounds, None)
         while not isinstance(output, StepDone):
@@ -213,6 +290,11 @@ class _Worker:
                 with record_wait("other workers"):
                     received = await self._exchange.run_round(request, next(round_indexes), output, peers)
             output = await hosted.call(self._compute_lock, _advance_step, rounds, received)
+        if unwritten is not None:
+            write = asyncio.to_thread(hosted.replica.write_objects, request.attempt, unwritten)
+            hosted.writes.setdefault(request.attempt, []).append(_start_task(write))
+            if len(hosted.writes) > _MAX_UNFLUSHED_ATTEMPT_COUNT:
+                del hosted.writes[min(hosted.writes)]
         with record_wait("other workers"):
             await self._exchange.confirm_delivery(peers)
         return output
@@ -225,4 +307,4 @@ def prepare_worker() -> None:
 
 
 async def run_worker(node: Node) -> None:
-    await _Worker(node).run()
+    await Worker(node).run()

@@ -12,14 +12,13 @@ import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, expand_ranges, get_array
 from crossfeed.columnar.hashing import compute_partitions
-from crossfeed.engine.distribution.routing import Delivery
-from crossfeed.engine.mirrors.sharded_changes import ShardedChanges, list_deliveries
+from crossfeed.engine.mirrors.change_routing import collapse_inputs, list_change_deliveries
+from crossfeed.engine.mirrors.sharded_changes import ShardedChanges
 from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
 from crossfeed.engine.relations.error_causes import sample_cell_errors
 from crossfeed.engine.relations.layout import COPY_KEY_SCHEMA, SHARD_COLUMN
 from crossfeed.engine.relations.relation import UNCHANGED
 from crossfeed.engine.step import Step, StepContext
-from crossfeed.model.changes import Changes
 from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import DataError
 from crossfeed.model.partitions import PARTITION_COLUMN
@@ -27,7 +26,6 @@ from crossfeed.model.plan import Mirror
 from crossfeed.model.row_errors import ViewErrors
 from crossfeed.sources.multisets import (
     DIGEST_COLUMN,
-    add_weights,
     build_weighted_schema,
     consolidate_rows,
     get_weights,
@@ -39,7 +37,7 @@ _KEY_NAMES = tuple(COPY_KEY_SCHEMA.names)
 class KeylessMirrorOperator(Operator):
     def __init__(self, mirror: Mirror, state: RangeState) -> None:
         self._mirror = mirror
-        self._router = state.router
+        self._router, self._evaluator = state.router, state.evaluator
         self._weighted_schema = build_weighted_schema(mirror.table).arrow_schema
         self._relation, self._layout = state.relations[mirror.name], state.layouts[mirror.name]
         self._relation.create_index(_KEY_NAMES)
@@ -49,14 +47,10 @@ class KeylessMirrorOperator(Operator):
 
     def run_step(self, context: StepContext, deltas: Sequence[Delta | None]) -> OperatorRun:
         name = self._mirror.name
-        deliveries: list[Delivery] = []
-        for channel in [channel for channel in context.inputs if channel[0] == name]:
-            changes = context.inputs.pop(channel)
-            rows = consolidate_rows(add_weights(changes))
-            owners = self._router.find_owners(compute_partitions([get_array(rows, DIGEST_COLUMN.name)]))
-            weighted = Changes(rows, np.zeros(rows.num_rows, np.uint8), truncate=changes.truncate)
-            deliveries += list_deliveries(channel, weighted, owners)
-        if received := (yield deliveries):
+        if (received := context.take_staged_rows(name)) is None:
+            changes, _ = collapse_inputs(self._mirror, context.inputs, False, self._evaluator)
+            received = yield list_change_deliveries(self._mirror, changes, self._router)
+        if received:
             owned = ShardedChanges.from_received(received, name, self._weighted_schema)
             for shard, part in owned.split_by_shard().items():
                 if part.truncate:
