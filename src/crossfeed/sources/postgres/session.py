@@ -29,8 +29,9 @@ from crossfeed.sources.postgres.client.transactions import (
     wait_until_visible,
 )
 from crossfeed.sources.postgres.ddl.blocked_tables import BlockedTables
+from crossfeed.sources.postgres.ddl.captured_schema import CapturedSchema
 from crossfeed.sources.postgres.ddl.partition_log import PartitionLog, discard_empty_partitions
-from crossfeed.sources.postgres.ddl.schema_changes import CapturedSchema, SchemaMonitor
+from crossfeed.sources.postgres.ddl.schema_changes import SchemaMonitor
 from crossfeed.sources.postgres.failover.commit_gate import CommitGate
 from crossfeed.sources.postgres.failover.primary_monitor import PrimaryMonitor
 from crossfeed.sources.postgres.failover.restores import Marker, check_restore, emit_marker
@@ -142,7 +143,7 @@ class PostgresSession(SourceSession):
             self._update_marker()
             if self._checkpoint:
                 self._deferred.check_causes(self._pool)
-            self._check_moved_rows(removal.table_name for removal in self._monitor.removals)
+            self._check_moved_rows(removal.table_name for removal in self._monitor.partitions.removals)
             if changes := self._partition_log.read_changes(self._lsn):
                 self._checkpoint = None
                 return LogBatch(changes, None)
@@ -156,7 +157,7 @@ class PostgresSession(SourceSession):
                 if snapshot := self._blocked.check_catalog(connection, part.messages):
                     self._monitor.skip_unobserved_positions(connection, part.lsn or self._lsn)
             self._check_stale_decoder()
-            if snapshot is None or self._monitor.removals:
+            if snapshot is None or self._monitor.partitions.removals:
                 self._delayed_parts.append(part)
                 time.sleep(0 if snapshot else duration)
                 return self._repeat_checkpoint()
@@ -273,8 +274,10 @@ class PostgresSession(SourceSession):
             self._blocked.wait_for_writers(connection, new_names)
             self._first_checkpoint_lsn, self._marked_lsns = fetch_head_lsn(connection), None
             kinds = {state.schema.catalog.tables[name].root.kind for name in new_names}
-            if "p" in kinds and self._monitor.has_stale_decoder:  # Their earlier attachments are unknown.
-                self._monitor.decoder_restart_lsns.add(self._first_checkpoint_lsn)
+            if (
+                "p" in kinds and self._monitor.partitions.has_stale_decoder
+            ):  # Their earlier attachments are unknown.
+                self._monitor.partitions.decoder_restart_lsns.add(self._first_checkpoint_lsn)
         self._table_logs = {table.name: self._create_table_log(table, stored_columns) for table in tables}
         decoders = {name: table_log.decoder for name, table_log in self._table_logs.items()}
         self._partition_log = PartitionLog(
@@ -336,7 +339,7 @@ class PostgresSession(SourceSession):
             self._marker_deadline = time.monotonic() + _MARKER_TIMEOUT_SECONDS
 
     def _check_stale_decoder(self) -> None:
-        if (xid := self._monitor.detaching_xid) and self._log.has_streamed_transaction:
+        if (xid := self._monitor.partitions.detaching_xid) and self._log.has_streamed_transaction:
             raise TransientError(
                 f"{self._context.label}: transaction {xid} tried to detach or drop a partition, whose later "
                 "changes PostgreSQL 14 may send only on a new connection"
@@ -344,9 +347,9 @@ class PostgresSession(SourceSession):
 
     def _restart_stale_decoder(self) -> None:
         """Call between transactions, before an attached partition is read or a checkpoint follows it."""
-        if passed_lsns := {lsn for lsn in self._monitor.decoder_restart_lsns if lsn <= self._lsn}:
+        if passed_lsns := {lsn for lsn in self._monitor.partitions.decoder_restart_lsns if lsn <= self._lsn}:
             self._log.restart_decoding()
-            self._monitor.decoder_restart_lsns -= passed_lsns
+            self._monitor.partitions.decoder_restart_lsns -= passed_lsns
 
     def _take_part(self, duration: float) -> LogPart | None:
         """Return the next part, split at a childless LSN or where the gate has blocked it."""

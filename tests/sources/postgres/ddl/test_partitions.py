@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from crossfeed.model.errors import ConfigError, LogGapError, TransientError
-from crossfeed.sources.postgres.ddl import schema_changes
+from crossfeed.sources.postgres.ddl import partition_monitor, schema_changes
 from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 from tests.sources.replica import Replica
 from tests.waiting import wait_until
@@ -195,6 +195,26 @@ def test_state_that_was_stored_without_bounds_resumes(parts, is_dropped_before_u
             parts.assert_replicated(replica)
 
 
+def test_truncation_just_after_the_reading_of_another_needs_no_repair(database, monkeypatch):
+    def fetch_catalog_and_truncate(*arguments):
+        monkeypatch.undo()
+        reading = schema_changes.fetch_catalog(*arguments)
+        database.execute("TRUNCATE low; INSERT INTO low VALUES (3)")
+        return reading
+
+    database.execute("""
+        CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF parts FOR VALUES FROM (0) TO (10);
+        CREATE TABLE high PARTITION OF parts FOR VALUES FROM (10) TO (20);
+        INSERT INTO parts VALUES (1), (11)""")
+    with database.replicate("parts") as replica:
+        database.execute("TRUNCATE low; INSERT INTO low VALUES (2)")
+        monkeypatch.setattr(schema_changes, "fetch_catalog", fetch_catalog_and_truncate)
+        replica.catch_up()
+        assert database.fetch_value("TABLE low") == 3
+        database.assert_replicated(replica)
+
+
 def test_only_a_partition_that_is_still_empty_needs_no_range_delete(parts):
     parts.execute("TRUNCATE low, high_0")
     with parts.replicate("parts") as replica:
@@ -257,7 +277,7 @@ def test_sibling_that_leaves_just_before_a_default_partition_is_read_is_a_gap(da
     with database.replicate("items") as replica:
         database.execute("ALTER TABLE items ATTACH PARTITION rest DEFAULT")
         session = replica.session
-        while not any(item.lsn <= session._lsn for item in session._monitor.attachments):
+        while not any(item.lsn <= session._lsn for item in session._monitor.partitions.attachments):
             replica.read_batch()
         database.execute("DROP TABLE items_0; INSERT INTO items VALUES (2)")
         with pytest.raises(LogGapError, match="items_0 was detached or dropped"):
@@ -316,7 +336,7 @@ def test_partition_that_was_written_before_its_attachment_is_captured(
     parts, monkeypatch, log_method, statement, is_stopped
 ):
     """Only PostgreSQL 14 needs the restart of decoding. The patch makes later versions run it too."""
-    monkeypatch.setattr(schema_changes, "_ATTACH_INVALIDATION_VERSION", float("inf"))
+    monkeypatch.setattr(partition_monitor, "_ATTACH_INVALIDATION_VERSION", float("inf"))
     settings = {"egress_cost_per_gb": 0.09} if log_method == "poll" else {}
     source = create_postgres_source(parts.url, **settings)
     with parts.replicate("parts", source=source) as replica:
@@ -339,7 +359,7 @@ def test_partition_that_was_written_before_its_attachment_is_captured(
 @pytest.mark.parametrize("ending", ["ROLLBACK", "ROLLBACK TO migration; COMMIT"])
 def test_partition_is_captured_after_its_detachment_was_rolled_back(parts, monkeypatch, ending):
     """Only PostgreSQL 14 loses changes without the new session. The patch makes later versions start one."""
-    monkeypatch.setattr(schema_changes, "_ATTACH_INVALIDATION_VERSION", float("inf"))
+    monkeypatch.setattr(partition_monitor, "_ATTACH_INVALIDATION_VERSION", float("inf"))
     parts.execute(f"ALTER DATABASE {parts.connection.info.dbname} SET logical_decoding_work_mem = '64kB'")
     with parts.replicate("parts") as replica, parts.connect() as migration:
         migration.execute("""
@@ -402,7 +422,7 @@ def test_column_that_only_a_partition_generates_is_refused_if_used(parts, is_use
 
 @pytest.mark.parametrize("statement", ["TRUNCATE new", "INSERT INTO new VALUES (40)"])
 def test_attachment_keeps_the_decoding_process(parts, monkeypatch, statement):
-    monkeypatch.setattr(schema_changes, "_ATTACH_INVALIDATION_VERSION", float("inf"))
+    monkeypatch.setattr(partition_monitor, "_ATTACH_INVALIDATION_VERSION", float("inf"))
     with parts.replicate("parts") as replica:
         sender_pid = parts.fetch_value(SENDER_QUERY, [parts.object_name])
         parts.execute(f"CREATE TABLE new (LIKE parts); {statement}")
@@ -414,7 +434,7 @@ def test_attachment_keeps_the_decoding_process(parts, monkeypatch, statement):
 
 
 def test_open_writer_of_an_attached_partition_is_captured(parts, monkeypatch):
-    monkeypatch.setattr(schema_changes, "_ATTACH_INVALIDATION_VERSION", float("inf"))
+    monkeypatch.setattr(partition_monitor, "_ATTACH_INVALIDATION_VERSION", float("inf"))
     parts.execute(f"ALTER DATABASE {parts.connection.info.dbname} SET logical_decoding_work_mem = '64kB'")
     with parts.replicate("parts") as replica:
         parts.execute("UPDATE spare SET amount = 1")
@@ -433,7 +453,7 @@ def reopen_as_reader(parts, replica):
 
 
 def test_role_that_cannot_create_a_publication_captures_an_attached_partition(parts, monkeypatch):
-    monkeypatch.setattr(schema_changes, "_ATTACH_INVALIDATION_VERSION", float("inf"))
+    monkeypatch.setattr(partition_monitor, "_ATTACH_INVALIDATION_VERSION", float("inf"))
     with parts.replicate("parts") as replica:
         reopen_as_reader(parts, replica)
         for statement in ["UPDATE spare SET amount = 1", ATTACH_SPARE, "UPDATE parts SET amount = 2"]:
@@ -443,7 +463,7 @@ def test_role_that_cannot_create_a_publication_captures_an_attached_partition(pa
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a new WAL sender has an empty cache")
 def test_attachment_keeps_the_decoding_process_of_a_role_without_create(parts, monkeypatch):
-    monkeypatch.setattr(schema_changes, "_ATTACH_INVALIDATION_VERSION", float("inf"))
+    monkeypatch.setattr(partition_monitor, "_ATTACH_INVALIDATION_VERSION", float("inf"))
     with parts.replicate("parts") as replica:
         reopen_as_reader(parts, replica)
         replica.catch_up()

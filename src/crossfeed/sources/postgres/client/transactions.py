@@ -32,6 +32,10 @@ WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND virtualtransacti
     WHERE relation = ANY(%s::oid[]) AND mode NOT IN ('AccessShareLock', 'RowShareLock')
       AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
 """
+_UNABORTED_QUERY = """
+SELECT xid, status FROM unnest(%s::int8[]) AS xid, pg_xact_status(xid::text::xid8) AS status
+WHERE status <> 'aborted'
+"""
 
 
 def parse_lsn(text: str) -> int:
@@ -106,3 +110,8 @@ def list_writers(connection: Connection, relation_oids: Sequence[int]) -> list[i
     """Return the 64-bit xids of the open transactions that have written to one of the relations."""
     xids = [xid for (xid,) in connection.query(_WRITERS_QUERY, [list(relation_oids)])]
     return fetch_snapshot(connection).widen_xids(xids).tolist()
+
+
+def fetch_unaborted_statuses(connection: Connection, xids: list[int]) -> dict[int, str]:
+    """Return the `pg_xact_status` of those 64-bit `xids` that are in progress or committed."""
+    return dict(connection.query(_UNABORTED_QUERY, [xids]))

@@ -39,7 +39,8 @@ from crossfeed.sources.postgres.client.transactions import (
     fetch_snapshot,
 )
 from crossfeed.sources.postgres.ddl.blocked_tables import BlockedTables
-from crossfeed.sources.postgres.ddl.schema_changes import Attachment, SchemaMonitor
+from crossfeed.sources.postgres.ddl.partition_monitor import Attachment
+from crossfeed.sources.postgres.ddl.schema_changes import SchemaMonitor
 from crossfeed.sources.postgres.log.table_log import IndexedMessages
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
 from crossfeed.sources.postgres.reads.backfill import copy_rows
@@ -137,7 +138,9 @@ class PartitionLog:
         """Remove the ignored changes of the table's attached partitions. `xids` has each change's xid."""
         if self._probed_oids:
             self._probed_oids -= set(np.unique(indexed.change_oids).tolist())
-        pending_oids = [item.oid for item in self._monitor.attachments if item.table_name == table_name]
+        pending_oids = [
+            item.oid for item in self._monitor.partitions.attachments if item.table_name == table_name
+        ]
         if not pending_oids and not self._snapshots:
             return indexed
         is_kept = ~np.isin(indexed.change_oids, pending_oids)
@@ -164,8 +167,8 @@ class PartitionLog:
     def _generate_changes(self, lsn: int) -> Generator[dict[str, Changes], None, None]:
         monitor, range_deletes = self._monitor, dict[str, list[RangeDelete]]()
         self._unpublish_former_children()
-        while monitor.removals:
-            removal = monitor.removals.pop()
+        while monitor.partitions.removals:
+            removal = monitor.partitions.removals.pop()
             if removal.is_empty and removal.table_name not in self.backfilling_tables:
                 continue
             if removal.predicate is None or lsn < self._default_read_until.get(removal.table_name, 0):
@@ -176,7 +179,7 @@ class PartitionLog:
             empty = Changes.from_rows(self._decoders[name].table.arrow_schema.empty_table())
             yield {name: replace(empty, range_deletes=tuple(items))}
         self._publish_children()
-        for attachment in list(monitor.attachments):
+        for attachment in list(monitor.partitions.attachments):
             if attachment.table_name in self.backfilling_tables:
                 monitor.add_gap(attachment.table_name, f"partition {attachment.name} was attached with rows")
             if attachment.table_name not in monitor.gaps:
@@ -188,12 +191,14 @@ class PartitionLog:
                     except psycopg.errors.LockNotAvailable:
                         connection.query("ROLLBACK")
                         monitor.add_gap(attachment.table_name, f"partition {attachment.name} was attached")
-            monitor.attachments.remove(attachment)
+            monitor.partitions.attachments.remove(attachment)
 
     def _unpublish_former_children(self) -> None:
         """Nothing monitors their replica identity any more. A locked one is left to the next session."""
         monitor, catalog = self._monitor, self._monitor.schema.catalog
-        if oids := {item.oid for item in monitor.removals if catalog.tables[item.table_name].children}:
+        if oids := {
+            item.oid for item in monitor.partitions.removals if catalog.tables[item.table_name].children
+        }:
             with self._pool.acquire() as connection:
                 names = [name for oid, name in list_other_tables(connection, catalog) if oid in oids]
                 # A child may just have been dropped or renamed.
@@ -202,7 +207,7 @@ class PartitionLog:
 
     def _publish_children(self) -> None:
         monitor, tables = self._monitor, [decoder.table for decoder in self._decoders.values()]
-        if children := [item for item in monitor.attachments if item.lsn is None]:
+        if children := [item for item in monitor.partitions.attachments if item.lsn is None]:
             with self._pool.acquire() as connection:
                 check_prerequisites(connection, monitor.schema.catalog, tables)
                 if statement := build_publication_statement(connection, monitor.schema.catalog, tables):
@@ -217,7 +222,9 @@ class PartitionLog:
                     oids = [item.oid for item in children if item.table_name == name]
                     self._blocked.wait_for_child_writers(connection, name, oids)
                 lsn = monitor.min_checkpoint_lsn = emit_barrier(connection)
-            monitor.attachments = [msgspec.structs.replace(a, lsn=a.lsn or lsn) for a in monitor.attachments]
+            monitor.partitions.attachments = [
+                msgspec.structs.replace(a, lsn=a.lsn or lsn) for a in monitor.partitions.attachments
+            ]
 
     def _read_partition(
         self, connection: Connection, attachment: Attachment

@@ -13,15 +13,13 @@ partition's new file counts as harmful unless it provably comes from VACUUM FULL
 
 A harmful change is a gap in its table alone, unless it affects the whole publication. If it changes how the
 table is decoded or published, it also ends the session, and the next one captures the table as a new one.
-Partitions that leave or join a table are left to `partition_log`. One that joins and leaves between two
-readings leaves no trace in the catalog. So no checkpoint is given for a position between two readings if its
-parent was invalidated meanwhile, or after a pause. The log's changes to it are ignored, and scans omit it.
+Partitions that leave or join a table are left to `partition_monitor`. One that joins and leaves between
+two readings leaves no trace in the catalog. So no checkpoint is given for a position between two readings if
+its parent was invalidated meanwhile, or after a pause. Its logged changes are ignored, and scans omit it.
 """
 
 import time
 from collections.abc import Collection, Iterable, Iterator, Sequence
-
-import msgspec
 
 from crossfeed.model.errors import LogGapError, TableRedefinedError
 from crossfeed.model.predicates import Predicate
@@ -29,12 +27,11 @@ from crossfeed.model.schema import TableSchema
 from crossfeed.sources.postgres.client.connection import Connection
 from crossfeed.sources.postgres.client.transactions import (
     Snapshot,
-    emit_barrier,
     fetch_head_lsn,
-    list_writers,
+    fetch_unaborted_statuses,
 )
+from crossfeed.sources.postgres.ddl.captured_schema import CapturedSchema
 from crossfeed.sources.postgres.ddl.catalog_differences import (
-    find_kept_oids,
     find_table_gaps,
     is_childless_with_new_file,
     list_redefinitions,
@@ -43,16 +40,15 @@ from crossfeed.sources.postgres.ddl.catalog_differences import (
 )
 from crossfeed.sources.postgres.ddl.childless_positions import probe_childless_lsn
 from crossfeed.sources.postgres.ddl.invalidations import InvalidationProbe
-from crossfeed.sources.postgres.ddl.object_names import ObjectNames, fetch_object_names, find_name_types
+from crossfeed.sources.postgres.ddl.object_names import fetch_object_names, find_name_types
+from crossfeed.sources.postgres.ddl.partition_monitor import PartitionMonitor
 from crossfeed.sources.postgres.log.pgoutput import Relation
 from crossfeed.sources.postgres.schema.catalog import (
-    Catalog,
     CatalogRelation,
     CatalogTable,
     fetch_catalog,
 )
 from crossfeed.sources.postgres.schema.partition_bounds import build_key_predicate
-from crossfeed.sources.postgres.schema.publication import invalidate_decoder_caches
 from crossfeed.sources.postgres.schema.publication_filters import omits_needed_rows
 from crossfeed.sources.postgres.schema.tables import (
     GENERATED_COLUMNS_VERSION,
@@ -62,7 +58,6 @@ from crossfeed.sources.postgres.schema.tables import (
 from crossfeed.sources.postgres.values.types import iterate_members
 
 _IDLE_READING_INTERVAL_SECONDS, _MAX_READING_INTERVAL_SECONDS = 1.0, 5.0
-_ATTACH_INVALIDATION_VERSION = 150000
 # Creating or attaching a partition modifies no catalog row that is visible before its commit.
 _PARTITION_LOCKS_QUERY = """
 SELECT unnest(array_agg(relation::int8) FILTER (
@@ -73,35 +68,10 @@ WHERE locktype = 'relation' AND granted
 GROUP BY virtualtransaction
 HAVING bool_or(mode = 'AccessExclusiveLock')
 """
-_UNFINISHED_QUERY = """
-SELECT xid, status FROM unnest(%s::int8[]) AS xid, pg_xact_status(xid::text::xid8) AS status
-WHERE status <> 'aborted'
-"""
 # ALTER SCHEMA RENAME holds this lock until its commit is visible. GRANT updates the same row, and does not.
 _SCHEMA_RENAME_QUERY = """
 SELECT 1 FROM pg_locks WHERE relation = 'pg_namespace'::regclass AND mode = 'RowExclusiveLock'
   AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-"""
-# ATTACH PARTITION updates every user column's row. So a table was created as a partition if one of those
-# rows is from the same command as the row of the system column ctid. An open or aborted update, which
-# sets xmax, overwrites cmin. The slot's catalog_xmin keeps VACUUM from clearing that xmax. WAL
-# replay resets cmin, so the transaction must be newer than the session, which a crash or a failover ends.
-# pg_relation_size would wait for a lock.
-_NEW_PARTITION_QUERY = """
-SELECT EXISTS (
-    SELECT FROM pg_attribute u JOIN pg_attribute s USING (attrelid)
-    WHERE attrelid = %(oid)s AND u.attnum > 0 AND NOT u.attisdropped AND s.attname = 'ctid'
-      AND u.xmin = s.xmin AND u.cmin = s.cmin AND u.xmax = 0 AND s.xmax = 0
-      AND age(s.xmin) <= age(%(first_xid)s::text::xid8::xid)),
-    CASE WHEN %(oid)s::oid IN (SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock') THEN false
-        ELSE coalesce(pg_relation_size(%(oid)s::oid), 0) = 0 END,
-    EXISTS (SELECT FROM pg_class WHERE oid = %(oid)s AND reltuples < 0)
-"""
-# File nodes come from the OID counter. TRUNCATE gives consecutive ones to a table without a TOAST table and
-# to its first index. Between those two, every other rewrite creates the row type of a transient table.
-_TRUNCATED_QUERY = """
-SELECT 1 FROM pg_index JOIN pg_class i ON i.oid = indexrelid
-WHERE indrelid = %s AND i.relfilenode::int8 = %s::int8 + 1
 """
 _PUBLISHED_COLUMNS_QUERY = """
 SELECT attname FROM pg_attribute
@@ -110,83 +80,26 @@ ORDER BY attnum
 """
 
 
-class CapturedSchema(msgspec.Struct):
-    """The last accepted catalog.
-
-    Attributes:
-        columns: The captured columns, by table name.
-        empty_partitions: OIDs of partitions that were empty, and have had no row in the log since.
-        altered_until: By table name, an LSN that follows the last change to a captured column's catalog row.
-        added_until: By OID, an LSN that follows the addition of a partition, until a checkpoint passes it.
-        object_names: By the name of each OID alias type, such as `regclass`, that a captured column has.
-        rename_ranges: Exclusive bounds of the LSNs at which a table may have had another name, or a
-            partition or child that no reading showed.
-        truncation_ranges: Likewise, where a table with a new file may have had a child.
-    """
-
-    catalog: Catalog = Catalog()
-    columns: dict[str, list[str]] = {}
-    empty_partitions: set[int] = set()
-    altered_until: dict[str, int] = {}
-    added_until: dict[int, int] = {}
-    object_names: dict[str, ObjectNames] = {}
-    rename_ranges: list[tuple[int, int]] = []
-    truncation_ranges: list[tuple[int, int]] = []
-
-
-class Removal(msgspec.Struct, frozen=True):
-    """The partition `name` has left its table. `predicate` selects its keys, if they are known."""
-
-    table_name: str
-    name: str
-    oid: int
-    predicate: Predicate | None
-    is_empty: bool
-
-
-class Attachment(msgspec.Struct, frozen=True):
-    """The partition `name` joined its table before `lsn`, with rows that may not be in the log.
-
-    `lsn` is None for an inheritance child, until it has been published.
-    """
-
-    table_name: str
-    name: str
-    oid: int
-    lsn: int | None
-
-
 class SchemaMonitor:
     """Keeps `schema` up to date for `tables`, as long as their values are unaffected.
 
     Attributes:
         min_checkpoint_lsn: Before this LSN, a table may have had rows that are in neither the log nor the
             table's present state.
-        removals, attachments: The events that have not been converted to changes yet.
         gaps: The next checkpoint's `LogBatch.table_gaps`.
         has_unlogged_changes: Whether rows may have changed without row events since the last checkpoint.
         new_table_names: The tables whose log starts after the last reading of the catalog. A partition that
             the next reading adds to one of them may have rows from before that start.
-        has_stale_decoder: Whether a decoding process goes on omitting a table after that has been attached.
-        decoder_restart_lsns: If so, decoding must start again once the log has passed each of these.
-        detaching_xid: If so, a transaction that has tried to detach a partition during the session. A decoder
-            that has streamed it omits that partition after a rollback. A new one skips the transaction.
         childless_lsns: Ascending LSNs that are exact even within `CapturedSchema.truncation_ranges`.
     """
 
     def __init__(self, connection: Connection, tables: Sequence[TableSchema], schema: CapturedSchema) -> None:
         self.schema = schema
         self.min_checkpoint_lsn = 0
-        self.removals: list[Removal] = []
-        self.attachments: list[Attachment] = []
         self.gaps: dict[str, str] = {}
         self.has_unlogged_changes = False
         self.new_table_names: set[str] = set()
-        self.has_stale_decoder = connection.info.server_version < _ATTACH_INVALIDATION_VERSION
-        self.decoder_restart_lsns: set[int] = set()
-        self.detaching_xid: int | None = None
         self.childless_lsns: list[int] = []
-        self._removed_oids: set[int] = set()
         self._probe = InvalidationProbe()
         self._read_at = float("-inf")
         self._log_lsn = 0
@@ -198,7 +111,7 @@ class SchemaMonitor:
         self._label = connection.context.label
         self._tables = tables
         self._reading = fetch_catalog(connection, [table.name for table in tables])
-        self._first_xid = self._reading.snapshot.xmax
+        self.partitions = PartitionMonitor(connection, schema, self._reading.snapshot.xmax)
         self._forget_retyped_columns()
         for name, cause in self._find_redefinitions().items():
             self.add_gap(name, cause)
@@ -210,15 +123,16 @@ class SchemaMonitor:
             if is_replaced and omits_needed_rows(connection, self._reading.catalog, table):
                 self.add_gap(table.name, "another process replaced its row filter")
                 del schema.columns[table.name]
-        self._detach_attempts: set[tuple[int, int, bool]] = set()
         self._accept_catalog(connection)
 
     def capture_all_columns(self, connection: Connection, captured_tables: Sequence[TableSchema]) -> None:
         """Monitor all columns of `captured_tables`, which must be published, and forget the other tables."""
         self._tables, names = captured_tables, {table.name for table in captured_tables}
         self.gaps = {name: cause for name, cause in self.gaps.items() if name in names}
-        self.removals = [item for item in self.removals if item.table_name in names]
-        self.attachments = [item for item in self.attachments if item.table_name in names]
+        self.partitions.removals = [item for item in self.partitions.removals if item.table_name in names]
+        self.partitions.attachments = [
+            item for item in self.partitions.attachments if item.table_name in names
+        ]
         self._refresh_catalog(connection)
         self._check_filters(connection)
         # The log has not followed the partitions of a table that no session captured for a time.
@@ -227,7 +141,7 @@ class SchemaMonitor:
         self.schema.columns = {
             table.name: [column.name for column in table.value_columns] for table in self._tables
         }
-        self._detach_attempts = self._fetch_detach_attempts(connection)
+        self.partitions.ignore_detach_attempts(connection, self._reading)
 
     def check_catalog(self, connection: Connection, ignores_locks: bool) -> tuple[Snapshot | None, set[str]]:
         """Return a snapshot, and the tables for which it may lack DDL that is in the log received so far.
@@ -249,7 +163,7 @@ class SchemaMonitor:
         previous, previous_lsn = self.schema.catalog, self._reading.flush_lsn
         self._refresh_catalog(connection)
         self._check_invalidations(connection)
-        self._check_detach_attempts(connection)
+        self.partitions.check_detach_attempts(connection, self._reading)
         while self.new_table_names:
             self._forget_empty_partitions(self.new_table_names.pop())
         if self.schema.catalog is not previous:
@@ -266,11 +180,11 @@ class SchemaMonitor:
         """Return whether the tables' rows are known at `lsn`, which has passed `min_checkpoint_lsn`."""
         schema = self.schema
         ranges = schema.rename_ranges + ([] if lsn in self.childless_lsns else schema.truncation_ranges)
-        return not (self.attachments or any(start < lsn < end for start, end in ranges))
+        return not (self.partitions.attachments or any(start < lsn < end for start, end in ranges))
 
     def allows_split(self) -> bool:
         """Return whether the session may stop before the LSN that its reader has reached."""
-        return not (self.attachments or self.decoder_restart_lsns)
+        return not (self.partitions.attachments or self.partitions.decoder_restart_lsns)
 
     def is_reading_due(self) -> bool:
         """Return whether to read the catalog although the log is idle, so that no pause arises."""
@@ -332,7 +246,7 @@ class SchemaMonitor:
         self.childless_lsns = [item for item in self.childless_lsns if item >= lsn]
         for name in gaps:
             self._forget_empty_partitions(name)
-        self.gaps, self.has_unlogged_changes, self._removed_oids = {}, False, set()
+        self.gaps, self.has_unlogged_changes, self.partitions.removed_oids = {}, False, set()
         return gaps
 
     def _has_partitions(self) -> bool:
@@ -357,27 +271,6 @@ class SchemaMonitor:
             self._refresh_catalog(connection)
             if self._read_at != float("-inf"):  # `skip_unobserved_positions` covers the first reading.
                 self._skip_recent_positions(connection)
-
-    def _check_detach_attempts(self, connection: Connection) -> None:
-        """Set `detaching_xid`.
-
-        An open attempt counts too, because its xid may have overwritten that of an aborted one.
-        """
-        previous, self._detach_attempts = self._detach_attempts, self._fetch_detach_attempts(connection)
-        unread_oids = {item.oid for item in self.attachments if item.lsn in self.decoder_restart_lsns}
-        for oid, xid, _ in self._detach_attempts - previous:
-            if oid not in unread_oids:
-                self.detaching_xid = xid & 0xFFFFFFFF
-
-    def _fetch_detach_attempts(self, connection: Connection) -> set[tuple[int, int, bool]]:
-        """With `has_stale_decoder`, return the OID, `link_xmax` and whether that aborted, by partition."""
-        snapshot, tables = self._reading.snapshot, self._reading.catalog.tables.values()
-        trees = [table for table in tables if self.has_stale_decoder and table.root.kind == "p"]
-        partitions = [item for table in trees for item in table.relations if item.link_xmax]
-        xids = snapshot.widen_xids([item.link_xmax for item in partitions]).tolist()
-        recent_xids = [xid for xid in xids if xid >= snapshot.xmin]
-        statuses = dict(connection.query(_UNFINISHED_QUERY, [recent_xids])) if recent_xids else {}
-        return {(item.oid, xid, xid not in statuses) for item, xid in zip(partitions, xids, strict=True)}
 
     def _check_object_names(self, connection: Connection) -> None:
         catalog, table_names = self.schema.catalog, dict[str, set[str]]()
@@ -422,7 +315,7 @@ class SchemaMonitor:
             return set()
         # A transaction that is in progress after this query had not released its locks before it.
         is_renaming = any(schema_xids.values()) and connection.query(_SCHEMA_RENAME_QUERY)
-        statuses = dict(connection.query(_UNFINISHED_QUERY, [list(all_xids)]))
+        statuses = fetch_unaborted_statuses(connection, list(all_xids))
         renaming_xids = {xid for xid, status in statuses.items() if is_renaming or status != "in progress"}
         return {
             name
@@ -490,7 +383,8 @@ class SchemaMonitor:
             if table.name not in self.schema.columns:
                 continue
             column_names = self._list_monitored_columns(table)
-            self._accept_partitions(connection, table.name, old, new)
+            if lsn := self.partitions.accept_partitions(connection, table.name, self._reading):
+                self.min_checkpoint_lsn, self.has_unlogged_changes = lsn, True
             old_table, new_table = old.tables[table.name], new.tables[table.name]
             if self._may_have_missed_child(old_table.root, new_table.root):
                 self.min_checkpoint_lsn, self.has_unlogged_changes = fetch_head_lsn(connection), True
@@ -533,84 +427,12 @@ class SchemaMonitor:
             new.has_subclass > old.has_subclass or (is_first_reading and old.xmin not in (0, new.xmin))
         )
 
-    def _accept_partitions(self, connection: Connection, name: str, old: Catalog, new: Catalog) -> None:
-        schema, kept_oids = self.schema, find_kept_oids(old.tables[name], new.tables[name])
-        removed = [leaf for leaf in old.tables[name].leaves if leaf.oid not in kept_oids]
-        added = [relation for relation in new.tables[name].relations if relation.oid not in kept_oids]
-        if not removed and not added:
-            return
-        for leaf in removed:
-            predicate = build_key_predicate(old, name, leaf.oid, schema.added_until)
-            self.removals.append(
-                Removal(name, leaf.name, leaf.oid, predicate, leaf.oid in schema.empty_partitions)
-            )
-            schema.empty_partitions.discard(leaf.oid)
-            self._removed_oids.add(leaf.oid)
-            self.attachments = [a for a in self.attachments if (a.table_name, a.oid) != (name, leaf.oid)]
-        if children := new.tables[name].children:
-            self.attachments += [
-                Attachment(name, c.name, c.oid, None) for c in children if c.oid not in kept_oids
-            ]
-            self.min_checkpoint_lsn, self.has_unlogged_changes = fetch_head_lsn(connection), True
-            return
-        states = self._fetch_partition_states(connection, added)
-        needs_restart = False
-        if self.has_stale_decoder and not all(is_created for is_created, *_ in states):
-            needs_restart = not self._try_refresh_decoder(connection, [item.oid for item in added])
-            states = self._fetch_partition_states(connection, added)  # The log may omit writes until now.
-        lsn, is_logged = fetch_head_lsn(connection), not removed
-        # The log may have changes to these from before they were last added.
-        known_oids = self._removed_oids.union(item.oid for t in old.tables.values() for item in t.relations)
-        attached_oids = {
-            item.oid for item, (is_created, *_) in zip(added, states, strict=True) if not is_created
-        }
-        if needs_restart:
-            lsn = emit_barrier(connection)  # The restart must precede the read, which waits for `lsn`.
-            self.decoder_restart_lsns.add(lsn)
-        for relation, (_, is_empty, is_unvacuumed) in zip(added, states, strict=True):
-            schema.added_until[relation.oid] = lsn
-            if relation.kind == "p":
-                continue
-            # A partition's rows are not published until all of its ancestors have joined the table.
-            is_created = attached_oids.isdisjoint(
-                item.oid for item in new.tables[name].list_path_to_root(relation.oid)
-            )
-            # Otherwise it may have had rows that the log lacks, or lost rows that the log has.
-            has_only_logged_rows = relation.file_node == relation.oid and (
-                is_created or (is_empty and is_unvacuumed)
-            )
-            needs_read = relation.oid in known_oids or (needs_restart and not is_created)
-            if needs_read or not has_only_logged_rows:
-                self.attachments.append(Attachment(name, relation.name, relation.oid, lsn))
-                is_logged = False
-            else:
-                schema.empty_partitions.add(relation.oid)
-        if not is_logged:
-            self.min_checkpoint_lsn, self.has_unlogged_changes = lsn, True
-
-    def _fetch_partition_states(
-        self, connection: Connection, relations: list[CatalogRelation]
-    ) -> list[tuple[bool, ...]]:
-        """Return whether each relation was created as a partition, is empty, and was never vacuumed."""
-        return [
-            connection.query(_NEW_PARTITION_QUERY, {"oid": relation.oid, "first_xid": self._first_xid})[0]
-            for relation in relations
-        ]
-
-    def _try_refresh_decoder(self, connection: Connection, oids: list[int]) -> bool:
-        """Return whether the log will have each change to the attached `oids` that is not yet visible."""
-        attempts = self._fetch_detach_attempts(connection)
-        if not invalidate_decoder_caches(connection) or list_writers(connection, oids):
-            return False
-        self._detach_attempts |= {attempt for attempt in attempts if attempt[0] in oids}
-        return True
-
     def _check_partition_files(
         self, connection: Connection, name: str, old: CatalogTable, new: CatalogTable
     ) -> None:
         for relation in list_rewritten_relations(old, new):
             if relation.oid != new.root.oid:
-                if not connection.query(_TRUNCATED_QUERY, [relation.oid, relation.file_node]):
+                if not relation.has_truncated_file:
                     self.add_gap(
                         name, f"partition {relation.name} was rewritten, and may have been unlogged meanwhile"
                     )

@@ -18,7 +18,7 @@ from crossfeed.model.positions import Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.compensation import Compensation, find_key_indexes, select_comparable_keys
 from crossfeed.sources.postgres.client.connection import Connection, ConnectionPool
-from crossfeed.sources.postgres.ddl.schema_changes import CapturedSchema
+from crossfeed.sources.postgres.ddl.captured_schema import CapturedSchema
 from crossfeed.sources.postgres.reads.backfill import KeyRange
 from crossfeed.sources.postgres.reads.held_snapshots import SnapshotPool
 from crossfeed.sources.postgres.reads.snapshot_reader import (

@@ -91,6 +91,9 @@ WITH RECURSIVE roots AS (
             'file_node', relfilenode::int8, 'toast_oid', reltoastrelid::int8,
             'link_xmin', tree.xmin::text::int8, 'link_xmax', tree.xmax::text::int8,
             'has_subclass', relhassubclass, 'xmin', c.xmin::text::int8,
+            'has_truncated_file', EXISTS (
+                SELECT FROM pg_index JOIN pg_class i ON i.oid = indexrelid
+                WHERE indrelid = c.oid AND i.relfilenode::int8 = c.relfilenode::int8 + 1),
             'has_virtual_column', EXISTS (
                 SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped),
             'generated_columns', ARRAY(
@@ -196,6 +199,10 @@ class CatalogRelation(msgspec.Struct, frozen=True):
     `membership` is the relation's own. The tables of an inheritance tree are published one by one.
     `has_subclass` stays set after the last child has left, until the table is analyzed. Setting and clearing
     it both change `xmin`, which is 0 if an earlier release stored the row.
+
+    `has_truncated_file` is set if an index has the next file node. File nodes come from the OID counter, and
+    TRUNCATE gives consecutive ones to a table without a TOAST table and to its first index. Between those
+    two, every other rewrite creates the row type of a transient table.
     """
 
     oid: int
@@ -216,6 +223,7 @@ class CatalogRelation(msgspec.Struct, frozen=True):
     has_virtual_column: bool = False
     xmin: int = 0
     generated_columns: tuple[str, ...] = ()
+    has_truncated_file: bool = False
 
     @property
     def is_publishable(self) -> bool:
