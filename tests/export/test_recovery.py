@@ -7,12 +7,15 @@ from contextlib import suppress
 from pathlib import Path
 from unittest.mock import Mock
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pytest
 from deltalake import write_deltalake
 from deltalake.exceptions import DeltaError
 
+from crossfeed.cluster.runtime.restoration import restore_export_records
+from crossfeed.config.export import ExportConfig
 from crossfeed.config.pipeline import Config, ViewConfig
 from crossfeed.export.data_files import FileLimits
 from crossfeed.export.exporter import TableExporter
@@ -23,7 +26,7 @@ from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError
 from crossfeed.storage.owned_record import read_record
 from tests.columnar.cache_files import list_cache_files, use_cache_files
 from tests.export.readers import count_text_rows, open_table, read_history, read_with_deltalake
-from tests.export.views import RandomView
+from tests.export.views import RandomView, create_storage
 
 
 @pytest.fixture
@@ -104,6 +107,39 @@ def test_fault_before_each_write_changes_no_version(storage, view, export, monke
         export_changes(exporter)
     check_history(export, view)
     assert interrupted_kinds >= {"part", "deletion_vector", "_crossfeed/state", "_crossfeed/temporary"}
+
+
+@pytest.mark.parametrize("is_torn", [False, True])
+def test_restored_record_continues_the_table_after_a_crash_at_any_write(tmp_path, monkeypatch, is_torn):
+    """With `is_torn`, the interrupted write leaves an empty object, as after a power cut."""
+    put, interrupted_kinds = LocalObjectStore.put, set()
+
+    def put_until_crash(store, name, data):
+        if next(remaining_writes) == 0:
+            interrupted_kinds.add(re.sub("[-_/][0-9a-f]{8}.*", "", name))
+            if is_torn:
+                put(store, name, b"")
+            raise TransientError("injected")
+        put(store, name, data)
+
+    for write_index in range(8):
+        (directory := tmp_path / str(write_index)).mkdir()
+        view, export = (
+            RandomView(storage := create_storage(directory)),
+            ExportConfig(url=f"{directory}/table"),
+        )
+        view.commit_changes(20)
+        remaining_writes = itertools.count(write_index, -1)
+        with monkeypatch.context() as patch, pytest.raises(TransientError, match="injected"):
+            patch.setattr(LocalObjectStore, "put", put_until_crash)
+            TableExporter(storage, "view", export, 1).export_latest_version()
+        storage.metadata.delete(get_export_key(export.url))
+        records = restore_export_records(storage.objects)
+        storage.metadata.commit_transaction({}, {k: msgspec.msgpack.encode(r) for k, r in records.items()})
+        view.commit_changes(5, 5)
+        TableExporter(storage, "view", export, 2).export_latest_version()
+        check_history(export, view)
+    assert interrupted_kinds >= {"records/exports", "_crossfeed_table", "part", "_crossfeed/temporary"}
 
 
 def test_fenced_exporter_cannot_commit_or_start_again(storage, view, export, exporter):

@@ -366,3 +366,16 @@ def test_only_an_io_error_makes_a_local_object_unreadable(tmp_path, monkeypatch,
         patch.setattr("pathlib.Path.open", fail_to_open)
         LocalObjectStore(tmp_path).get("object")
     assert isinstance(raised.value, UnreadableObjectError) == (code == errno.EIO)
+
+
+def test_local_object_has_no_name_until_it_is_complete(tmp_path, monkeypatch):
+    """The writer dies just before the rename, so it cannot delete its temporary file either."""
+    store = LocalObjectStore(tmp_path)
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        for method_name in ("replace", "unlink"):
+            patch.setattr(f"pathlib.Path.{method_name}", lambda *arguments, **options: 1 / 0)
+        store.put("records/1", b"data")
+    [temporary_path] = (tmp_path / "records").iterdir()
+    assert store.list_names("records") == [] and temporary_path.exists()
+    os.utime(temporary_path, (0, 0))
+    assert store.list_names("records") == [] and not temporary_path.exists()

@@ -117,11 +117,14 @@ class TableExporter:
 
     def _publish_head(self, log: TableLog) -> None:
         """A restore must find every published version in the record's copy."""
+        self._copy_record()
+        log.publish_head()
+
+    def _copy_record(self) -> None:
         record = self._record.value
         if (record.table_id, record.head) != self._copied_head:
             self._copier.write_copy(record.epoch, record)
             self._copied_head = (record.table_id, record.head)
-        log.publish_head()
 
     def _get_retention_time(self) -> float:
         return self._retention_offset + self._monotonic_clock()
@@ -135,6 +138,7 @@ class TableExporter:
                 self.config.retention_seconds,
                 self._clock,
                 self._get_retention_time,
+                self._copy_record,
             )
         if self._record.value.error:  # The location may be full.
             with suppress(TransientError):

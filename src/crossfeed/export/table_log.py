@@ -96,7 +96,10 @@ def _compute_checksums(files: dict[str, bytes]) -> dict[str, int]:
 
 
 class TableLog:
-    """Construction claims or recovers the table. `head` is its last version, or None before the first."""
+    """Construction claims or recovers the table. `head` is its last version, or None before the first.
+
+    `copy_record` is called before a claim, so that a restored record has the id in the location's marker.
+    """
 
     def __init__(
         self,
@@ -105,6 +108,7 @@ class TableLog:
         retention_seconds: float,
         clock: Callable[[], float],
         get_retention_time: Callable[[], float],
+        copy_record: Callable[[], None],
     ) -> None:
         self.store = location.store
         self.head: TableVersion | None = None
@@ -122,7 +126,7 @@ class TableLog:
         self._log_checksums: dict[str, int] = {}  # By name, from the last checkpoint on. Empty if unknown.
         self._own_file_ids: set[UUID] = set()  # Of the version after `head`.
         self._uncommitted_since: dict[str, float] = {}
-        self._claim_location()
+        self._claim_location(copy_record)
         if head := record.value.head:
             try:
                 state = self._read_state(head.state_name)
@@ -309,13 +313,14 @@ class TableLog:
     def _has_expired(self, checkpoint: _LogCheckpoint) -> bool:
         return self._get_retention_time() - checkpoint.created_at >= self._retention_seconds
 
-    def _claim_location(self) -> None:
+    def _claim_location(self, copy_record: Callable[[], None]) -> None:
         table_id = next(filter(self._location.is_owned_by, self._record.value.list_table_ids()), None)
         if table_id is None:
             leftover_names = self._location.check_unused(self._record.value)
             if self._record.value.head:  # The user has deleted the table, or its volume is not mounted.
                 self._replace_table_id()
                 self.store.delete(leftover_names)
+            copy_record()
             self._location.claim(self._record.value.table_id)
         elif table_id != self._record.value.table_id:
             self._record.write(self._record.value.switch_table(table_id))

@@ -3,6 +3,7 @@
 import errno
 import math
 import os
+import secrets
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
@@ -14,6 +15,8 @@ from crossfeed.model.errors import TransientError, UnreadableObjectError
 LARGE_PROBE_SIZE = 300_000  # With one node paused, MinIO still takes much smaller writes.
 MARKER_NAME = "marker"  # See `crossfeed.storage.marker`.
 _RECENT_FAILURE_SECONDS = 5.0
+_TEMPORARY_PREFIX = ".crossfeed-"
+_MAX_TEMPORARY_AGE_SECONDS = 3600.0
 
 
 class ObjectNotFoundError(UnreadableObjectError):
@@ -112,10 +115,18 @@ class LocalObjectStore(ObjectStore):
             if is_deleted or path.parent not in self._synced_directories:
                 create_directory(path.parent)
                 self._synced_directories.add(path.parent)
-            with path.open("wb") as file:
-                file.write(data)
-                file.flush()
-                os.fsync(file.fileno())
+            # A kill must not leave a part under `name`, where a restore would take it for the last copy.
+            # The rename precedes the sync, so that one commit of the file system's journal covers both.
+            temporary_path = path.with_name(_TEMPORARY_PREFIX + secrets.token_hex(8))
+            try:
+                with temporary_path.open("wb") as file:
+                    file.write(data)
+                    file.flush()
+                    temporary_path.replace(path)
+                    os.fsync(file.fileno())
+            except BaseException:
+                temporary_path.unlink(missing_ok=True)
+                raise
             sync_directory(path.parent)
 
     def get(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
@@ -124,12 +135,17 @@ class LocalObjectStore(ObjectStore):
             return file.read(size)
 
     def list_names(self, prefix: str) -> list[str]:
-        return [
-            f"{Path(directory).relative_to(self._root)}/{file_name}"
-            for directory, _, file_names in os.walk(self._root / prefix)
-            for file_name in file_names
-            if not file_name.startswith(".")  # Left by a file manager or NFS.
-        ]
+        """Also deletes the temporary files of writers that have died."""
+        names = []
+        for directory, _, file_names in os.walk(self._root / prefix):
+            relative_directory = Path(directory).relative_to(self._root)
+            # A file manager or NFS also leaves hidden files.
+            names += [f"{relative_directory}/{name}" for name in file_names if not name.startswith(".")]
+            for path in (Path(directory, name) for name in file_names if name.startswith(_TEMPORARY_PREFIX)):
+                with suppress(OSError):
+                    if time.time() - path.stat().st_mtime > _MAX_TEMPORARY_AGE_SECONDS:
+                        path.unlink()
+        return names
 
     def delete(self, names: Sequence[str]) -> None:
         for name in names:

@@ -4,7 +4,7 @@
 |---|---|---|
 | The catalog and the views | The history's last copy | Before the commit is applied |
 | A capture | The header of its last segment, or a later record copy | Before the record is |
-| An export | Its last record copy | Before the table's version is published |
+| An export | Its last record copy | Before its location is claimed, and before a version is published |
 
 So each is at least as new as what any reader, view or source has seen of it. It may never have been
 committed, but then it continues the last committed value, and its objects were written before it.
@@ -13,6 +13,7 @@ committed, but then it continues the last committed value, and its objects were 
 import logging
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -26,6 +27,8 @@ from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.record_copies import RecordCopy, list_record_copies
 from crossfeed.storage.records import CAPTURE_RECORD_PREFIX, CaptureRecord, ShardId, ViewSnapshot
 from crossfeed.storage.segments import is_stream_name, parse_stream_name, read_segment_record
+
+RecordT = TypeVar("RecordT")
 
 EPOCH_MARGIN = 1000
 """Epochs and writers that have written no object may follow the last one that has."""
@@ -42,7 +45,7 @@ def list_capture_objects(objects: ObjectStore) -> dict[ShardId, set[str]]:
 
 
 def restore_capture_records(objects: ObjectStore) -> dict[ShardId, CaptureRecord]:
-    """A shard whose log lacks an object gets a new log. Raises `UnreadableObjectError` for a bad record."""
+    """A shard whose log lacks an object gets a new log."""
 
     def restore_record(shard_id: ShardId) -> CaptureRecord | None:
         shard_names = names.get(shard_id, set())
@@ -61,14 +64,22 @@ def restore_capture_records(objects: ObjectStore) -> dict[ShardId, CaptureRecord
 
 
 def restore_export_records(objects: ObjectStore) -> dict[str, ExportRecord]:
-    """An export whose copy is unreadable reports another writer, until its table is deleted."""
-    records = {}
-    for key, copies in list_record_copies(objects, EXPORT_RECORD_PREFIX).items():
+    """An export whose published version has no readable copy reports another writer."""
+    copies_by_key = list_record_copies(objects, EXPORT_RECORD_PREFIX)
+    records = {key: _read_last_copy(objects, copies, ExportRecord) for key, copies in copies_by_key.items()}
+    return {key: record for key, record in records.items() if record}
+
+
+def _read_last_copy(
+    objects: ObjectStore, copies: list[RecordCopy], record_type: type[RecordT]
+) -> RecordT | None:
+    """A power cut can leave a part of a copy, on which nothing depends yet."""
+    for copy in reversed(copies):
         try:
-            records[key] = read_header(objects, copies[-1].name, ExportRecord)[0]
+            return read_header(objects, copy.name, record_type)[0]
         except UnreadableObjectError as error:
             _logger.warning("%s", error)
-    return records
+    return None
 
 
 def find_missing_log(views: ViewSnapshot, captures: Mapping[ShardId, CaptureRecord]) -> ShardId | None:
@@ -88,7 +99,7 @@ def _read_last_record(
     objects: ObjectStore, shard_id: ShardId, names: Collection[str], copies: list[RecordCopy]
 ) -> CaptureRecord | None:
     """Of one writer's records with the same log, the copy follows the one in the segment."""
-    copied = read_header(objects, copies[-1].name, CaptureRecord)[0] if copies else None
+    copied = _read_last_copy(objects, copies, CaptureRecord)
     segments = [
         (writer, sequence, name)
         for name in names
