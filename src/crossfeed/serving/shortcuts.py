@@ -19,6 +19,8 @@ class Shortcuts:
         maintains_results: Keeps the groups of large scans that recur, and updates them from the delta. See
             journal/decisions/serving/maintained-results.md.
         uses_rollups: Also keeps groups by day and by filtered columns, for scans with other literals.
+        uses_change_log: Updates those groups from a log of the changed rows, and a repeat without planning
+            its scan. See journal/decisions/serving/change-log.md.
     """
 
     pushes_down: bool = True
@@ -29,3 +31,4 @@ class Shortcuts:
     caches_constants: bool = True
     maintains_results: bool = True
     uses_rollups: bool = True
+    uses_change_log: bool = True

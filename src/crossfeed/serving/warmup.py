@@ -10,10 +10,12 @@ from crossfeed.model.exact.numerics import build_sort_keys, divide_numerics, rou
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import Dimension, StoredView
+from crossfeed.serving.maintained.change_log import gather_words
 from crossfeed.serving.maintained.groups import Groups, combine_groups
 from crossfeed.serving.maintained.multisets import Multisets
 from crossfeed.serving.scan import kernel, pruning, text_search
-from crossfeed.serving.scan.deltas import compute_delta
+from crossfeed.serving.scan.deltas import compute_delta, find_slot_rows
+from crossfeed.serving.scan.pruning import BlockSelection
 from crossfeed.serving.scan.requests import Aggregate, Call
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.store.buffers import BufferPool
@@ -38,6 +40,11 @@ def compile_store_kernels(pool: BufferPool) -> StoredTable:
     compute_checksum(np.frombuffer(b"", np.uint8), 0)  # A read-only array is another type.
     fact = table.freeze_version().fact
     scan_for_keys(fact.segments, fact.deleted_rows, [numbers], 0)
+    version = table.freeze_version()  # The change log runs these in the writer.
+    list(find_slot_rows(version, BlockSelection.from_segments(fact.segments), 0, numbers[:1]))
+    gather_words(np.empty((0, 3), np.int64), numbers, numbers)
+    pruning.probe_block_indexes(np.empty((0, 3), np.int64), numbers, np.empty(0, np.bool_))
+    kernel.build_word_set(numbers)
     return table
 
 
@@ -54,8 +61,6 @@ def compile_serving_kernels(database: QueryDatabase) -> None:
     build_sort_keys(round_numerics(divide_numerics(numerics, numerics), pa.array([0], pa.int32())))
     matrix, vector = np.empty((0, 3), np.int64), np.empty(0, np.int64)
     kernel.merge_states(matrix, matrix, vector, (0, 0, 0))
-    pruning.probe_block_indexes(matrix, vector, np.empty(0, np.bool_))
-    kernel.build_word_set(vector)
     text_search.search_ranges(
         (0, 4), 0, vector, vector, np.empty(0, np.uint8), (True, True, True), np.empty(0, np.uint8)
     )

@@ -1,6 +1,6 @@
 import pytest
 
-from crossfeed.serving.maintained import registry, results, rollups
+from crossfeed.serving.maintained import change_log, log_scans, registry, results, rollups
 
 
 @pytest.fixture(autouse=True)
@@ -11,6 +11,8 @@ def maintain_small_scans(monkeypatch):
         (results, "ROWS_PER_GROUP", 0),
         (results, "ROWS_PER_CHANGE", 0),
         (rollups, "ROWS_PER_GROUP", 0),
+        (log_scans, "ROWS_PER_LOGGED_ROW", 0),
+        (change_log, "MAX_TERM_SHARE", 0.6),
         (registry, "_MAX_CHANGED_SHARE", 100),
     ]:
         monkeypatch.setattr(module, name, value)

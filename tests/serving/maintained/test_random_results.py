@@ -5,6 +5,7 @@ from collections import Counter
 
 import duckdb
 import pytest
+from msgspec.structs import replace
 
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.stored_view import StoredView
@@ -144,6 +145,53 @@ def test_delta_turns_the_rows_of_one_version_into_those_of_another(context, pool
         for (old, old_rows), (new, new_rows) in (history[-2:], generator.sample(history, 2)):
             delta = compute_delta(old, new)
             assert old_rows + read_subset(new, delta.added) == new_rows + read_subset(old, delta.removed)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_change_log_updates_results_between_any_versions_that_it_covers(context, pool, seed):
+    """Unlike in the other tests, no dimension has a second match, at which the log would start again."""
+    generator = random.Random(f"log {seed}")
+    view = build_view(generator)
+    view = replace(view, filters=tuple(item for item in view.filters if "hash" not in item.sql))
+    table, values = ComparedTable(context, pool, view), ValueGenerator(generator, "UTC")
+    change_relation(table, generator, "fact", 6000, 6000)
+    for name, key_sql in (("tiers", "customer"), ("rates", "carrier, zone")):
+        change_relation(table, generator, name, 25, 40)
+        table.change_rows(name, f"rowid NOT IN (SELECT min(rowid) FROM {name} GROUP BY {key_sql})")
+        table.database.execute(f"CREATE TABLE initial_{name} AS FROM {name}")
+    scans, repeats, versions = [generate_scan(table, generator, values) for _ in range(16)], {}, []
+    repeat_count = 0
+    for _ in range(24):
+        with table.combine_changes():
+            for _ in range(generator.randrange(3)):
+                change_relation(table, generator, "fact", generator.choice([3, 30, 300]), 6000)
+            for name, column in generator.sample(
+                [("tiers", "tier"), ("rates", "rate")], generator.randrange(3)
+            ):
+                condition, value = (
+                    f"id0 % 14 = {generator.randrange(14)}",
+                    generator.choice(["NULL", "'3'", "'8'"]),
+                )
+                rows_sql = f"SELECT * REPLACE ({value} AS {column}) FROM initial_{name} WHERE {condition}"
+                table.change_rows(name, condition, rows_sql if generator.random() < 0.7 else None)
+        versions.append(table.version)
+        for index in generator.sample(range(len(scans)), 8):
+            version = generator.choice(versions[-8:]) if generator.random() < 0.2 else table.version
+            conditions, keys, aggregates = scans[index]
+            maintained = MaintainedScan(Scan(table.context, version, conditions), keys, aggregates, False)
+            if (
+                index in repeats
+                and (actual := repeats[index].aggregate_rows(version, lambda: None)) is not None
+            ):
+                repeat_count += 1
+            else:
+                actual = maintained.aggregate_rows()
+                repeats |= {index: maintained.repeated_scan} if maintained.repeated_scan else {}
+            expected = Scan(table.context, version, conditions).aggregate_rows(keys, aggregates)
+            if expected is not None:
+                rows = [count_rows(table.database.from_arrow(item).fetchall()) for item in (actual, expected)]
+                assert rows[0] == rows[1], (list(map(format_value, conditions + keys)), aggregates)
+    assert repeat_count > 5
 
 
 def test_summaries_for_a_gateway_equal_plain_ones(context, pool):

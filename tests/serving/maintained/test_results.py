@@ -7,7 +7,8 @@ import duckdb
 import psycopg
 import pytest
 
-from crossfeed.serving.maintained import registry, results
+from crossfeed.serving.maintained import log_scans, registry, results
+from crossfeed.serving.scan import local_query
 from crossfeed.serving.scan.deltas import compute_delta
 from crossfeed.serving.shortcuts import Shortcuts
 from crossfeed.serving.store.shared_memory import get_shared_heap
@@ -105,6 +106,7 @@ def test_rollup_that_is_too_far_behind_waits_for_further_scans(gateway, monkeypa
         assert "from a rollup" in [explain_scan(connection, sql.format(number)) for number in range(4)][-1]
         replace_row(gateway, 7)
         monkeypatch.setattr(results, "ROWS_PER_CHANGE", 10**6)
+        monkeypatch.setattr(log_scans, "ROWS_PER_LOGGED_ROW", 10**6)
         plans = [explain_scan(connection, sql.format(number)) for number in range(10, 14)]
     assert ["from a rollup" in plan for plan in plans] == [False, False, False, True]
 
@@ -129,6 +131,7 @@ def test_results_stay_within_their_budget(tmp_path):
 
 
 def test_unread_result_releases_its_version(gateway, monkeypatch):
+    gateway.context.shortcuts = Shortcuts(uses_change_log=False)
     with gateway.connect() as connection:
         warm_up(gateway, connection, "SELECT count(*) FROM events")
     pinned = [weakref.ref(version) for version in get_version(gateway).results.pinned_versions.values()]
@@ -137,6 +140,42 @@ def test_unread_result_releases_its_version(gateway, monkeypatch):
         replace_row(gateway, row_id)
     gc.collect()
     assert [reference() for reference in pinned] == [None]
+
+
+def test_logged_result_pins_no_version_and_ends_with_its_log(gateway, monkeypatch):
+    registry_object = get_version(gateway).results
+    with gateway.connect() as connection:
+        warm_up(gateway, connection, "SELECT kind, max(weight) FROM events GROUP BY 1")
+    assert not registry_object.pinned_versions
+    for name in ("_LOG_BYTES_PER_ROW", "_MIN_LOG_BYTES", "_MIN_LOGGED_VERSION_COUNT"):
+        monkeypatch.setattr(registry, name, 0)
+    for row_id in range(40):
+        replace_row(gateway, row_id)
+        if log := registry_object.change_log:
+            log.wait_for_rows(get_version(gateway).sequence)
+    assert (registry_object.change_log, registry_object._stored) == (None, {})
+
+
+def test_value_that_is_added_and_removed_between_two_reads_is_no_maximum(gateway):
+    sql = "SELECT max(quantity), min(quantity) FROM events"
+    with gateway.connect() as connection:
+        assert warm_up(gateway, connection, sql) == [(96, 0)]
+        for quantity in (500, -500, 99):
+            replace_row(gateway, 7, f"{quantity} AS quantity")
+        assert connection.execute(sql).fetchall() == [(99, 0)]
+        replace_row(gateway, 7)
+        assert connection.execute(sql).fetchall() == [(96, 0)]
+
+
+def test_repeat_is_not_planned_again(gateway, monkeypatch):
+    sql = "SELECT sum(quantity) FROM events WHERE kind = 1"
+    with gateway.connect() as connection:
+        [(total,)] = warm_up(gateway, connection, sql)
+        monkeypatch.setattr(local_query, "ViewScan", None)
+        for quantity in range(100):
+            replace_row(gateway, 7, f"{quantity} AS quantity")
+            if quantity < 70 or quantity == 99:
+                assert connection.execute(sql).fetchall() == [(total - 7 + quantity,)]
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from contextlib import contextmanager
 
 import pyarrow as pa
 
@@ -43,6 +44,8 @@ def count_rows(rows):
 
 
 class ComparedTable:
+    _freezes_each_change = True
+
     def __init__(self, context, pool, view):
         self.context, self.view = context, view
         self.table = StoredTable(pool, view)
@@ -68,7 +71,15 @@ class ComparedTable:
         schema = pa.schema([*deleted.schema, *fields])
         inserted = database.table("inserted").to_arrow_table().rename_columns(schema.names).cast(schema)
         self.table.apply_delta({name: RelationDelta(deleted, [inserted])})
-        self.version = self.table.freeze_version()
+        if self._freezes_each_change:
+            self.version = self.table.freeze_version()
+
+    @contextmanager
+    def combine_changes(self):
+        """Freeze one version for all changes in the block."""
+        self._freezes_each_change = False
+        yield
+        self._freezes_each_change, self.version = True, self.table.freeze_version()
 
     def format_source(self, conditions=()):
         """Return the FROM and WHERE clauses of the flat rows."""

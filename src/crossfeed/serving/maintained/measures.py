@@ -32,6 +32,7 @@ class MeasureList:
         self._get_type = get_type
         self._readers = list(map(self._add_aggregate, aggregates))
         self.measures = tuple(self._indexes)
+        del self._get_type  # It refers to a version.
 
     def build_table(self, groups: Groups) -> pa.Table:
         """Return the keys, and then the aggregates. Raises UnsupportedError."""

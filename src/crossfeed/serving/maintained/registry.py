@@ -1,8 +1,8 @@
 """Which results a node keeps. The writer's process decides that from the traffic of all readers.
 
 A result is built once its query has recurred, since one more scan is then likely to be saved. When memory is
-short, the results that save the fewest scanned rows for each byte go first. A result *pins* its version,
-whose replaced rows the next delta needs, and those count as memory too.
+short, the results that save the fewest scanned rows for each byte go first. A result that the change log
+does not cover *pins* its version, whose replaced rows the next delta needs, and those count as memory too.
 """
 
 import math
@@ -11,15 +11,20 @@ import time
 import weakref
 from collections.abc import Hashable
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
-from crossfeed.serving.store.buffers import BufferPool
+from crossfeed.model.plan import InputColumn
+from crossfeed.serving.sql.sized_cache import SizedCache
+from crossfeed.serving.store.buffers import BufferGroup, BufferPool
+from crossfeed.serving.store.fact_table import FactChanges
 from crossfeed.serving.store.shared_memory import share_value
 from crossfeed.serving.store.sharing import SharedObject, republish
 
 if TYPE_CHECKING:
+    from crossfeed.serving.maintained.change_log import ChangeLog
     from crossfeed.serving.store.stored_table import TableVersion
 
 _BUDGET_SHARE = 0.125  # Of `BufferPool.max_bytes`, for results, and as much again for pinned rows.
@@ -31,6 +36,10 @@ _BUILD_TIMEOUT_SECONDS = 30
 _RETRY_FACTOR = 4
 _CHECK_INTERVAL_VERSION_COUNT = 16
 _MAX_CHANGED_SHARE = 0.25
+_EVICTED_SHARE = 0.05  # Of the budget, beyond the excess, so that the next results need no eviction.
+_MIN_LOGGED_VERSION_COUNT = 256  # For builds that are running, readers' own copies and open transactions.
+_LOG_BYTES_PER_ROW, _MIN_LOG_BYTES = 8, 1 << 20
+_MAX_REPEAT_BYTES = 96 << 20
 
 _lock = threading.RLock()
 _registries: weakref.WeakKeyDictionary[BufferPool, weakref.WeakSet["ResultRegistry"]] = (
@@ -47,6 +56,7 @@ class Request(NamedTuple):
         is_exact: Whether a result must have no other keys, and `measures` in this order.
         min_use_count: The number of scans from which a result is worth building.
         measure_data: The definition of each of `measures`, so that one rollup can have those of many scans.
+        columns: Those that the change log must have.
         max_bytes: Reading a larger result takes longer than the scan.
     """
 
@@ -55,6 +65,7 @@ class Request(NamedTuple):
     measures: tuple[bytes, ...]
     is_exact: bool
     min_use_count: int
+    columns: frozenset[InputColumn]
     measure_data: tuple[bytes, ...] = ()
     max_bytes: float = math.inf
 
@@ -64,7 +75,10 @@ class Request(NamedTuple):
 
 
 class StoredResult(NamedTuple):
-    """`data` is opaque, and is the result at the version `sequence`."""
+    """`data` is opaque, and is the result at the version `sequence`, of a scan that reads `columns`.
+
+    It `needs_pin` if the change log has failed to update it.
+    """
 
     entry_key: Hashable
     sequence: int
@@ -72,6 +86,8 @@ class StoredResult(NamedTuple):
     measures: frozenset[bytes]
     byte_count: int
     data: Any
+    columns: frozenset[InputColumn]
+    needs_pin: bool
 
 
 class Advice(NamedTuple):
@@ -104,15 +120,21 @@ class ResultRegistry(SharedObject):
     Attributes:
         pinned_versions: By sequence. The mapping is replaced, and never changed.
         max_result_bytes: No larger result is kept.
+        change_log: Exists while there are results.
     """
 
-    def __init__(self, pool: BufferPool) -> None:
+    def __init__(self, buffers: BufferGroup) -> None:
+        self.change_log: ChangeLog | None = None
+        self._buffers, pool = buffers, buffers.pool
+        self._logged_columns: frozenset[InputColumn] | None = None
+        self._first_logged_sequence = self._used_sequence = self._latest_sequence = 0
         self.pinned_versions: dict[int, TableVersion] = {}
         self._max_bytes = int(_BUDGET_SHARE * pool.max_bytes)
         self.max_result_bytes = min(int(_MAX_RESULT_SHARE * self._max_bytes), _MAX_RESULT_BYTES)
         self._versions: weakref.WeakValueDictionary[int, TableVersion] = weakref.WeakValueDictionary()
         self._entries: dict[Hashable, _Entry] = {}
         self._stored: dict[Hashable, _Entry] = {}
+        self._pinning: dict[Hashable, int] = {}
         self._rollups: dict[bytes, dict[Hashable, _Entry]] = {}
         self._byte_count = self._pinned_byte_count = self._lookup_count = 0
         with _lock:
@@ -120,18 +142,44 @@ class ResultRegistry(SharedObject):
             self._peers.add(self)
 
     def __getstate__(self) -> dict[str, Any]:
-        return {"pinned_versions": self.pinned_versions, "max_result_bytes": self.max_result_bytes}
+        return {name: vars(self)[name] for name in ("pinned_versions", "max_result_bytes", "change_log")}
 
-    def add_version(self, version: "TableVersion") -> None:
+    @cached_property
+    def repeated_scans(self) -> SizedCache[Any]:
+        """Each process has its own."""
+        return SizedCache(_MAX_REPEAT_BYTES)
+
+    def add_version(self, version: "TableVersion", changes: FactChanges | None) -> None:
         """The writer calls this for each version. It drops the results that have fallen too far behind."""
         with _lock:
-            self._versions[version.sequence] = version
-            if self._stored and version.sequence % _CHECK_INTERVAL_VERSION_COUNT == 0:
-                first_sequence = self._find_first_kept_sequence(version)
-                for entry in list(self._stored.values()):
-                    if entry.result and entry.result.sequence < first_sequence:
-                        self._drop_result(entry)
-                self._update_pins()
+            self._versions[version.sequence], self._latest_sequence = version, version.sequence
+            if self._logged_columns is None:
+                return
+            if version.sequence % _CHECK_INTERVAL_VERSION_COUNT == 0:
+                self._drop_outdated_results(version)
+            self._used_sequence = version.sequence if self._stored else self._used_sequence
+            if version.sequence - self._used_sequence > _MIN_LOGGED_VERSION_COUNT:
+                self.change_log = self._logged_columns = None
+                republish(self)
+            elif self.change_log:
+                max_bytes = min(
+                    self._max_bytes // 2, _LOG_BYTES_PER_ROW * version.fact.row_count + _MIN_LOG_BYTES
+                )
+                self.change_log.add_version(
+                    version, changes, self._logged_columns, self._first_logged_sequence, max_bytes
+                )
+            else:
+                # It scans tables, each of which has a registry.
+                from crossfeed.serving.maintained.change_log import ChangeLog
+
+                self.change_log = ChangeLog(self._buffers, version)
+                republish(self)
+
+    def get_result(self, entry_key: Hashable, saved_row_count: int) -> StoredResult | None:
+        with _lock:
+            if entry := self._stored.get(entry_key):
+                entry.saved_row_count += saved_row_count
+            return entry.result if entry else None
 
     def get_advice(self, requests: list[Request], row_count: int) -> Advice:
         """Count a scan of `row_count` rows, which any of `requests` can answer. Earlier ones are better."""
@@ -160,19 +208,29 @@ class ResultRegistry(SharedObject):
             if advice.build_index is not None:
                 entry = self._entries[requests[advice.build_index].entry_key]
                 entry.use_count, entry.build_deadline = 0, now + _BUILD_TIMEOUT_SECONDS
+                self._log_columns(requests[advice.build_index].columns)
             return advice
 
-    def store_result(self, result: StoredResult, is_new: bool) -> None:
+    def store_result(self, result: StoredResult, is_new: bool, saved_row_count: int = 0) -> None:
         """Keep `result`, unless there is a later one or its memory has a better use."""
         result = share_value(result)  # Each lookup would otherwise copy it, under the publisher's lock.
         with _lock:
             entry = self._entries.setdefault(result.entry_key, _Entry())
+            entry.saved_row_count += saved_row_count
             if not is_new and (not entry.result or entry.result.sequence >= result.sequence):
                 return
             entry.build_deadline = 0
-            if result.sequence not in self.pinned_versions and result.sequence not in self._versions:
+            needs_pin = result.needs_pin or not self._is_logged(result)
+            if (
+                needs_pin
+                and result.sequence not in self.pinned_versions
+                and result.sequence not in self._versions
+            ):
                 return
             self._drop_result(entry)
+            self._log_columns(result.columns)
+            if needs_pin:
+                self._pinning[result.entry_key] = result.sequence
             entry.result, self._stored[result.entry_key] = result, entry
             self._byte_count += result.byte_count
             if (signature := _get_rollup_signature(result)) is not None:
@@ -191,6 +249,32 @@ class ResultRegistry(SharedObject):
                 entry.measure_data.clear()
             self._update_pins()
 
+    def _log_columns(self, columns: frozenset[InputColumn]) -> None:
+        self._logged_columns = columns.union(self._logged_columns or ())
+        self._used_sequence = self._latest_sequence
+
+    def _is_logged(self, result: StoredResult) -> bool:
+        """Return whether the log has the columns of `result` since its version, and in its own latest."""
+        if not self.change_log:
+            return False
+        rows = self.change_log.rows
+        return rows.covers_versions(result.columns, min(result.sequence, rows.sequence - 1), rows.sequence)
+
+    def _drop_outdated_results(self, latest: "TableVersion") -> None:
+        first_pinned = self._find_first_kept_sequence(latest)
+        first_logged = self.change_log.rows.first_sequence if self.change_log else latest.sequence
+        self._first_logged_sequence = latest.sequence - _MIN_LOGGED_VERSION_COUNT
+        for key, entry in list(self._stored.items()):
+            result = entry.result
+            assert result
+            if key in self._pinning and not result.needs_pin and self._is_logged(result):
+                del self._pinning[key]
+            if result.sequence < (first_pinned if key in self._pinning else first_logged):
+                self._drop_result(entry)
+            else:
+                self._first_logged_sequence = min(self._first_logged_sequence, result.sequence)
+        self._update_pins()
+
     def _find_stored_entry(self, request: Request) -> _Entry | None:
         if request.is_exact:
             return self._stored.get(request.entry_key)
@@ -207,6 +291,7 @@ class ResultRegistry(SharedObject):
         if result := entry.result:
             entry.result = None
             del self._stored[result.entry_key]
+            self._pinning.pop(result.entry_key, None)
             self._byte_count -= result.byte_count
             if (signature := _get_rollup_signature(result)) is not None:
                 del self._rollups[signature][result.entry_key]
@@ -215,15 +300,19 @@ class ResultRegistry(SharedObject):
 
     def _evict_results(self) -> None:
         peers = list(self._peers)
-        while sum(peer._byte_count for peer in peers) > self._max_bytes:
-            pairs = [(peer, entry) for peer in peers for entry in peer._stored.values()]
-            peer, entry = min(pairs, key=lambda pair: pair[1].density)
+        if sum(peer._byte_count for peer in peers) <= self._max_bytes:
+            return
+        pairs = [(peer, entry) for peer in peers for entry in peer._stored.values()]
+        for peer, entry in sorted(pairs, key=lambda pair: pair[1].density):
             peer._drop_result(entry)
             entry.retry_factor *= _RETRY_FACTOR
+            if sum(peer._byte_count for peer in peers) <= (1 - _EVICTED_SHARE) * self._max_bytes:
+                break
+        for peer in peers:
             peer._update_pins()
 
     def _update_pins(self) -> None:
-        sequences = {entry.result.sequence for entry in self._stored.values() if entry.result}
+        sequences = set(self._pinning.values())
         if sequences != self.pinned_versions.keys():
             pinned = {
                 key: self.pinned_versions.get(key) or self._copy_version(key) for key in sorted(sequences)

@@ -2,7 +2,8 @@
 
 A kept result has the groups of an earlier or a later version. The groups of the delta's added rows are added
 to it and those of its removed rows subtracted, with the scan's own conditions, keys and kernel. Only a query
-does that work, so a version never waits for it, and a result that nobody reads costs only memory.
+does that work, so a version never waits for it, and a result that nobody reads costs only memory. The delta
+is read from the change log, or else computed from the result's pinned version.
 """
 
 import functools
@@ -18,7 +19,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import Mask
-from crossfeed.serving.maintained.groups import Groups, combine_groups, replace_columns
+from crossfeed.model.plan import InputColumn
+from crossfeed.serving.maintained import repeats
+from crossfeed.serving.maintained.groups import Combination, Groups, combine_groups, replace_columns
+from crossfeed.serving.maintained.log_scans import LogScan
 from crossfeed.serving.maintained.measures import MeasureList
 from crossfeed.serving.maintained.registry import Advice, Request, ResultRegistry, StoredResult
 from crossfeed.serving.maintained.rollups import RollupUse, plan_rollup_use
@@ -34,14 +38,15 @@ from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.store.sharing import call_owner
 from crossfeed.serving.store.words import NULL_WORD
 
-MIN_ROW_COUNT = 2_000_000
+MIN_ROW_COUNT = 500_000
 """A smaller scan takes less time than a delta's fixed cost."""
 ROWS_PER_GROUP = 8
 """With fewer scanned rows for each group or multiset's word, a result saves too little."""
 ROWS_PER_CHANGE = 8
 """With fewer scanned rows for each changed row, a scan is faster than the delta."""
 _SMALL_GROUP_COUNT = 2**16
-_STORED_BYTES_PER_DELTA_ROW = 16
+_STORED_BYTES_PER_DELTA_ROW, _STORED_BYTES_PER_VERSION = 16, 2**17
+"""Copying so many bytes of a result costs as much as reading a row, or a version, of a delta again."""
 
 GroupFilter = Callable[[pa.Table], pa.Table]
 
@@ -53,18 +58,35 @@ class _Definition(NamedTuple):
     keys: tuple[Value, ...]
     measures: tuple[Aggregate, ...]
 
+    @property
+    def columns(self) -> frozenset[InputColumn]:
+        arguments = filter(None, (item.argument for item in self.measures))
+        return frozenset(
+            list_columns([*self.plan.conditions, *self.plan.view_filters, *self.keys, *arguments])
+        )
+
 
 class MaintainedScan:
     """Computes `scan.aggregate_rows(keys, aggregates)`.
 
     Attributes:
         method: How, in the words of EXPLAIN.
+        repeated_scan: Computes the same for other versions, if the scan has recurred with a small result.
     """
 
     def __init__(
-        self, scan: Scan, keys: Sequence[Value], aggregates: Sequence[Aggregate], uses_rollups: bool = True
+        self,
+        scan: Scan,
+        keys: Sequence[Value],
+        aggregates: Sequence[Aggregate],
+        uses_rollups: bool = True,
+        uses_change_log: bool = True,
     ) -> None:
         self.method = "aggregated by the kernel"
+        self.repeated_scan: repeats.RepeatedScan | None = None
+        self._uses_change_log = uses_change_log
+        self._needs_pin = not uses_change_log
+        self._reused_result: StoredResult | None = None
         self._scan = scan
         self._keys = tuple(keys)
         self._aggregates = aggregates
@@ -82,6 +104,10 @@ class MaintainedScan:
                     if (groups := self._find_groups(definition, request)) is None:
                         return self._run_counted_scan(request, filter_groups)
                     table = measures.build_table(groups)
+                    if (result := self._reused_result) and result.byte_count <= repeats.MAX_BYTES:
+                        self.repeated_scan = repeats.RepeatedScan(
+                            LogScan(*definition), measures, result, scan.max_row_count
+                        )
                 except UnsupportedError:
                     self.method = "aggregated by the kernel"
                     call_owner(registry, ResultRegistry.discard_result, request.entry_key, True)
@@ -107,6 +133,7 @@ class MaintainedScan:
             tuple(map(_compute_digest, definition.measures)),
             is_exact=True,
             min_use_count=1 if is_free else 2 if is_plain else 3,
+            columns=definition.columns,
         )
 
     def _find_groups(self, definition: _Definition, request: Request) -> Groups | None:
@@ -127,55 +154,96 @@ class MaintainedScan:
                 return None
             self.method = "aggregated from a rollup"
             if len(groups) <= _SMALL_GROUP_COUNT:
-                self._store_groups(request, groups, None, is_new=True)
+                self._store_groups(request, groups.add_index(), None)
             return groups
         if advice.result:
             if (updated := self._update_groups(definition, advice.result)) is not None:
                 self.method = "aggregated from a maintained result"
-                return updated
+                self._reused_result = None if self._needs_pin else updated
+                return updated.data[0]
         elif advice.build_index is None:
             return None
-        return self._store_groups(request, self._build_groups(definition), None, is_new=True)
+        return self._store_groups(request, self._build_groups(definition), None)
 
     def _read_rollup(self, use: RollupUse, request: Request, advice: Advice) -> Groups | None:
-        if advice.result:
-            keys, measures = pickle.loads(advice.result.data[1])
+        if result := advice.result:
+            keys, measures = _load_definition(result.data[1])
+            if (groups := self._read_earlier_rollup(use, result, keys, measures)) is not None:
+                return use.add_partial_days(groups, _scan_groups)
         else:
             keys = use.keys
             measures = tuple(dict.fromkeys([*use.measures, *map(pickle.loads, advice.measure_data)]))
         plan = self._scan.plan.replan_scan(self._version, use.conditions)
         definition = _Definition(plan, keys, measures)
-        if advice.result:
-            if (groups := self._update_groups(definition, advice.result)) is None:
+        if result:
+            if (updated := self._update_groups(definition, result)) is None:
                 # This scan may be far smaller than a build, so further ones must ask for that.
-                call_owner(self._registry, ResultRegistry.discard_result, advice.result.entry_key, False)
+                call_owner(self._registry, ResultRegistry.discard_result, result.entry_key, False)
                 return None
+            groups = updated.data[0]
         else:
             groups = self._build_groups(definition, use.max_group_count)
             request = request._replace(
-                keys=tuple(sorted(map(_compute_digest, keys))), measures=tuple(map(_compute_digest, measures))
+                keys=tuple(sorted(map(_compute_digest, keys))),
+                measures=tuple(map(_compute_digest, measures)),
+                columns=definition.columns,
             )
-            self._store_groups(request, groups, pickle.dumps((keys, measures)), is_new=True)
-        return use.answer_scan(groups, keys, measures, _scan_groups)
+            self._store_groups(request, groups, pickle.dumps((keys, measures)))
+        return use.add_partial_days(use.select_whole_days(groups, keys, measures), _scan_groups)
 
-    def _update_groups(self, definition: _Definition, result: StoredResult) -> Groups | None:
-        """Return the groups of `result` at this version, or None if a scan is faster."""
-        plan, keys, measures = definition
-        base, old = result.data[0], self._registry.pinned_versions.get(result.sequence)
+    def _read_earlier_rollup(
+        self, use: RollupUse, result: StoredResult, keys: Sequence[Value], measures: Sequence[Aggregate]
+    ) -> Groups | None:
+        """Update only the scan's own groups, until the log's rows cost more than an update of the rollup."""
+        distance = abs(self._version.sequence - result.sequence)
+        if self._needs_pin or result.needs_pin or distance * _STORED_BYTES_PER_VERSION > result.byte_count:
+            return None
+        groups = use.select_whole_days(result.data[0], keys, measures)
+        if not distance:
+            return groups
+        update = LogScan(use.plan, use.scan_keys, use.measures, use.whole_day_range).update_groups(
+            groups, result.sequence, self._version, use.plan.check_canceled
+        )
+        return update[0].groups if update else None
+
+    def _update_groups(self, definition: _Definition, result: StoredResult) -> StoredResult | None:
+        """Return `result` at this version, or None if a scan is faster."""
         if result.sequence == self._version.sequence:
-            return base
+            return result
+        update = None
+        if self._uses_change_log:
+            update = LogScan(*definition).update_groups(
+                result.data[0], result.sequence, self._version, definition.plan.check_canceled
+            )
+        self._needs_pin = update is None
+        if not (update := update or self._apply_pinned_delta(definition, result)):
+            return None
+        (groups, is_stale), row_count = update
+        if is_stale.any():
+            groups, row_count = (
+                _recompute_extrema(definition, groups, is_stale),
+                definition.plan.max_row_count,
+            )
+        updated = repeats.build_updated_result(result, groups, self._version.sequence, self._needs_pin)
+        distance = self._version.sequence - result.sequence
+        max_bytes = max(_STORED_BYTES_PER_DELTA_ROW * row_count, _STORED_BYTES_PER_VERSION * distance)
+        if distance > 0 and result.byte_count <= max_bytes:
+            call_owner(self._registry, ResultRegistry.store_result, updated, False)
+        return updated
+
+    def _apply_pinned_delta(
+        self, definition: _Definition, result: StoredResult
+    ) -> tuple[Combination, int] | None:
+        """Like `LogScan.update_groups`."""
+        plan, keys, measures = definition
+        old = self._registry.pinned_versions.get(result.sequence)
         if not old or old.view != self._version.view:
             return None
         if abs(self._version.change_count - old.change_count) * ROWS_PER_CHANGE > plan.max_row_count:
             return None
         old_plan = plan.replan_scan(old, plan.conditions)
-        values = [*plan.conditions, *plan.view_filters, *keys, *filter(None, (m.argument for m in measures))]
-        delta = compute_delta(
-            old,
-            self._version,
-            set(list_columns(values)),
-            (old_plan.passes[0].selection, plan.passes[0].selection),
-        )
+        selections = old_plan.passes[0].selection, plan.passes[0].selection
+        delta = compute_delta(old, self._version, definition.columns, selections)
         row_count = delta.removed.max_row_count + delta.added.max_row_count
         if row_count * min(ROWS_PER_CHANGE, 1) > plan.max_row_count:
             return None
@@ -183,19 +251,7 @@ class MaintainedScan:
             _scan_groups(item.restrict_rows(rows), keys, measures) if rows.max_row_count else None
             for item, rows in ((plan, delta.added), (old_plan, delta.removed))
         )
-        groups, is_stale = combine_groups(measures, base, added, removed)
-        if is_stale.any():
-            groups, row_count = _recompute_extrema(definition, groups, is_stale), plan.max_row_count
-        if self._version.sequence > result.sequence and (
-            result.byte_count <= max(_STORED_BYTES_PER_DELTA_ROW * row_count, _SMALL_GROUP_COUNT)
-        ):
-            if 4 * np.count_nonzero(groups.row_counts) < 3 * len(groups):
-                groups = groups.drop_empty_groups()
-            updated = result._replace(
-                sequence=self._version.sequence, byte_count=groups.byte_count, data=(groups, result.data[1])
-            )
-            call_owner(self._registry, ResultRegistry.store_result, updated, False)
-        return groups
+        return combine_groups(measures, result.data[0], added, removed), row_count
 
     def _build_groups(self, definition: _Definition, max_group_count: int | None = None) -> Groups:
         """Raises MemoryLimitError, and ends the scan, once the result is too large to keep."""
@@ -240,9 +296,7 @@ class MaintainedScan:
 
         return add_groups
 
-    def _store_groups(
-        self, request: Request, groups: Groups, definition: bytes | None, is_new: bool
-    ) -> Groups:
+    def _store_groups(self, request: Request, groups: Groups, definition: bytes | None) -> Groups:
         result = StoredResult(
             request.entry_key,
             self._version.sequence,
@@ -250,8 +304,10 @@ class MaintainedScan:
             frozenset(request.measures),
             groups.byte_count + 1024,
             (groups, definition),
+            request.columns,
+            self._needs_pin,
         )
-        call_owner(self._registry, ResultRegistry.store_result, result, is_new)
+        call_owner(self._registry, ResultRegistry.store_result, result, True)
         return groups
 
 
@@ -282,9 +338,13 @@ def _build_rollup_request(use: RollupUse) -> Request:
         tuple(map(_compute_digest, use.measures)),
         is_exact=False,
         min_use_count=use.min_use_count,
+        columns=_Definition(use.plan, use.keys, use.measures).columns,
         measure_data=tuple(map(pickle.dumps, use.measures)),
         max_bytes=use.max_bytes,
     )
+
+
+_load_definition = functools.lru_cache(256)(pickle.loads)
 
 
 def _compute_signature(conditions: Sequence[Value]) -> bytes:

@@ -5,6 +5,7 @@ with few values is *lifted*: the column becomes a key, and the condition selects
 timestamp is lifted to its UTC day. The rollup then covers the whole days, and a scan reads the rest.
 """
 
+import pickle
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -12,7 +13,7 @@ import duckdb
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Mask
+from crossfeed.columnar.arrays import Indexes, Mask
 from crossfeed.serving.maintained.groups import Groups, combine_groups
 from crossfeed.serving.scan.compiler import get_fact_index
 from crossfeed.serving.scan.evaluation import list_columns
@@ -80,42 +81,64 @@ class RollupUse(NamedTuple):
             self.plan.version.fact.row_count // max(2 * self.plan.max_row_count, 1), 1
         )
 
-    def answer_scan(
-        self, rollup: Groups, keys: Sequence[Value], measures: Sequence[Aggregate], scan_groups: GroupScanner
+    @property
+    def whole_day_range(self) -> tuple[Value, int, int] | None:
+        """The time range's column, and its first and last word that the rollup covers."""
+        if not self.time_range:
+            return None
+        first_day, last_day = self.time_range.whole_days
+        return self.time_range.column, first_day * _DAY_MICROSECONDS, (last_day + 1) * _DAY_MICROSECONDS - 1
+
+    def select_whole_days(
+        self, rollup: Groups, keys: Sequence[Value], measures: Sequence[Aggregate]
     ) -> Groups:
-        """Return the scan's groups. `rollup` has `keys` and `measures`. Raises UnsupportedError."""
-        is_selected = rollup.row_counts > 0
+        """Return the scan's groups in those days. `rollup` has `keys` and `measures`.
+
+        Raises UnsupportedError.
+        """
         if self.time_range:
-            days, (first_day, last_day) = (
-                rollup.keys[:, keys.index(self.time_range.day)],
-                self.time_range.whole_days,
-            )
-            is_selected &= (first_day <= days) & (days <= last_day)
+            days = rollup.keys[:, keys.index(self.time_range.day)]
+            first_day, last_day = self.time_range.whole_days
+            rows = np.flatnonzero((days - first_day).view(np.uint64) <= last_day - first_day)
+        else:
+            rows = np.arange(len(rollup))
         for condition in self.lifted_conditions:
             [column] = list_columns([condition])
-            is_selected &= self._test_groups(condition, column, rollup, keys.index(column))
+            rows = rows[self._test_groups(condition, column, rollup, rows, keys.index(column))]
         indexes = list(map(keys.index, self.scan_keys)), list(map(measures.index, self.measures))
         empty = rollup.select_groups(np.empty(0, np.int64), *indexes)
-        parts = [rollup.select_groups(np.flatnonzero(is_selected), *indexes)]
-        parts += (scan_groups(plan, self.scan_keys, self.measures) for plan in self._list_edge_plans())
-        groups = empty if self.scan_keys else empty.add_empty_group()
-        for part in parts:
-            groups = combine_groups(self.measures, groups, part).groups
+        base = empty if self.scan_keys else empty.add_empty_group()
+        return combine_groups(self.measures, base, rollup.select_groups(rows, *indexes)).groups
+
+    def add_partial_days(self, groups: Groups, scan_groups: GroupScanner) -> Groups:
+        for plan in self._list_edge_plans():
+            groups = combine_groups(
+                self.measures, groups, scan_groups(plan, self.scan_keys, self.measures)
+            ).groups
         return groups
 
-    def _test_groups(self, condition: Value, column: Value, rollup: Groups, key_index: int) -> Mask:
-        words, encoding = rollup.keys[:, key_index], rollup.encodings[key_index]
+    def _test_groups(
+        self, condition: Value, column: Value, rollup: Groups, rows: Indexes, key_index: int
+    ) -> Mask:
+        words, encoding = rollup.keys[rows, key_index], rollup.encodings[key_index]
         first = int(words.min(where=words != NULL_WORD, initial=MAX_WORD))
         length = max(int(words.max(initial=NULL_WORD)) + 1 - first, 0)
         if length > 4 * _MAX_DOMAIN_SIZE:
             raise UnsupportedError
         values = encoding.decode_values(np.append(NULL_WORD, first + np.arange(length)))
         is_true = Call("CASE WHEN {0} THEN true ELSE false END", (condition,), "", _get_time_zone(condition))
-        try:
-            [results] = self.plan.evaluator.evaluate_values([is_true], {column: values}, len(values))
-        except (duckdb.Error, pa.ArrowInvalid):
-            raise UnsupportedError from None
-        return results.to_numpy(zero_copy_only=False).take(np.maximum(words, first - 1) - (first - 1))
+
+        def evaluate_condition() -> Mask:
+            try:
+                [results] = self.plan.evaluator.evaluate_values([is_true], {column: values}, len(values))
+            except (duckdb.Error, pa.ArrowInvalid):
+                raise UnsupportedError from None
+            return results.to_numpy(zero_copy_only=False)
+
+        # DuckDB takes over a millisecond, even for a few values.
+        key = (is_true, self.plan.evaluator.get_type(column), pickle.dumps(values))
+        results = self.plan.evaluator.context.get_or_compute(key, evaluate_condition, 2 * values.nbytes)
+        return results.take(np.maximum(words, first - 1) - (first - 1))
 
     def _list_edge_plans(self) -> list[ScanPlan]:
         """Return the scans of the parts of the time range that are in no whole day."""

@@ -1,4 +1,7 @@
-"""Passes each fragment of a query node to the reader that runs the fewest."""
+"""Passes each fragment of a query node to a reader.
+
+Equal fragments go to one reader while that is about as idle as any, since it has their plan and their result.
+"""
 
 import asyncio
 import itertools
@@ -39,7 +42,7 @@ class FragmentRouter:
         self._fragments[fragment_id := next(self._fragment_ids)] = fragment = _Fragment(send_rows)
         try:
             for _ in range(_MAX_ATTEMPT_COUNT):
-                reader = await self._pool.acquire_reader(is_lasting=False)
+                reader = await self._pool.acquire_reader(is_lasting=False, affinity=hash(request.plan))
                 try:
                     return await self._send_fragment(reader, fragment_id, request, version)
                 except ChannelClosedError:

@@ -121,16 +121,20 @@ class ReaderPool:
         problems = (reader.problem for reader in self._readers.values())
         return next(filter(None, problems), None if self._list_ready_readers() else self._start_problem)
 
-    async def acquire_reader(self, is_lasting: bool) -> ReaderProcess:
+    async def acquire_reader(self, is_lasting: bool, affinity: int | None = None) -> ReaderProcess:
         """Return a ready reader, with 1 added to its `load`.
 
         A session cannot move later, so work that `is_lasting` waits a while for a reader that is starting.
+        Work with an equal `affinity` gets the same reader, unless that is busier than another.
         """
         deadline = time.monotonic() + _MAX_START_WAIT_SECONDS * is_lasting
         while True:
             if (reader := self._choose_reader(can_wait=time.monotonic() < deadline)) is None:
                 await asyncio.sleep(_CHECK_INTERVAL)
                 continue
+            if affinity is not None and (readers := self._list_ready_readers()):
+                preferred = max(readers, key=lambda item: hash((affinity, item.index)))
+                reader = preferred if preferred.load <= reader.load else reader
             reader.load, reader.used_at = reader.load + 1, time.monotonic()
             is_acquired = False
             try:

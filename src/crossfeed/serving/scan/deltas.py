@@ -7,7 +7,7 @@ the dimensions are equal in both. Its flat rows are then equal too. So the equat
 of one `StoredTable`, in either order. A row that a merge has moved is in both subsets, and cancels out.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 import numba
@@ -63,7 +63,7 @@ def compute_delta(
             for column_index, column in enumerate(dimension.relation.columns)
             if columns is None or InputColumn(index + 1, column.name) in columns
         ]
-        slots = _find_changed_slots(
+        slots = find_changed_slots(
             old.dimensions[index], new.dimensions[index], column_indexes, dimension.kind == "inner"
         )
         if len(slots) > _MAX_CHANGED_SLOT_SHARE * len(new.dimensions[index].slot_keys[0]):
@@ -71,7 +71,7 @@ def compute_delta(
         elif len(slots) and shared_segments:
             is_shared = _mark_segments(shared_segments, new)[new_selection.blocks // BLOCKS_PER_SEGMENT]
             try:
-                rebound += _find_rows(new, new_selection.filter_blocks(is_shared), index, slots)
+                rebound += find_slot_rows(new, new_selection.filter_blocks(is_shared), index, slots)
             except UnsupportedError:
                 shared_segments.clear()
     addresses = np.sort(np.concatenate(rebound))
@@ -88,7 +88,7 @@ def _mark_segments(segments: Collection[object], version: TableVersion) -> np.nd
     return is_member
 
 
-def _find_changed_slots(
+def find_changed_slots(
     old: DimensionVersion, new: DimensionVersion, column_indexes: list[int], is_inner: bool
 ) -> Indexes:
     """Return the slots whose matches may differ. A segment that both versions have refers to no newer one."""
@@ -111,10 +111,10 @@ def _find_changed_slots(
     return slots[slots < slot_count]
 
 
-def _find_rows(
+def find_slot_rows(
     version: TableVersion, selection: BlockSelection, dimension_index: int, slots: Indexes
-) -> list[Indexes]:
-    """Return the addresses of the live rows of `selection` that have one of `slots`."""
+) -> Iterator[Indexes]:
+    """Return the ascending addresses of the live rows of `selection` that have one of `slots`."""
     slot_index = version.get_slot_index(dimension_index)
     if selection.is_large:
         index, words = slot_index, slots
@@ -129,7 +129,7 @@ def _find_rows(
     program = Program([Filter(build_member_test(slot, slots))], {})
     program.add_outputs([ADDRESS])
     tasks = split_tasks(program, selection, version.fact.deleted_rows, 1)
-    return [addresses for [addresses] in emit_words(tasks, (1, _BATCH_ROW_COUNT))]
+    return (addresses for [addresses] in emit_words(tasks, (1, _BATCH_ROW_COUNT)))
 
 
 def _subtract_rows(

@@ -102,6 +102,10 @@ class AggregateLowering:
                 return Call("list_aggregate([{0}, {1}], 'median')", (lower, upper))
         raise UnsupportedError
 
+    def release_scan(self) -> None:
+        """Afterwards only `finish_groups` may be called, and this object keeps no version in memory."""
+        del self._scan
+
     def finish_groups(self, groups: pa.Table) -> pa.Table:
         """Add the derived columns. Raises UnsupportedError if a row has an error, for DuckDB to report."""
         indexes = (self._first_index + list(self.aggregates).index(guard) for guard in self._guards)

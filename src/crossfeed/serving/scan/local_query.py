@@ -1,15 +1,19 @@
 """One query of the rows that this process holds. The kernel computes what it can, and DuckDB the rest."""
 
-from collections.abc import Callable, Mapping
-from typing import Self
+from collections.abc import Callable, Hashable, Mapping
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple, Self
 
 import duckdb
 import msgspec
 import pyarrow as pa
 
 from crossfeed.model.plan import InputColumn
+from crossfeed.model.stored_view import StoredView
 from crossfeed.model.types import get_carried_type
 from crossfeed.serving.errors import SqlError, translate_query_errors
+from crossfeed.serving.maintained.repeats import RepeatedScan
 from crossfeed.serving.maintained.results import MaintainedScan
 from crossfeed.serving.planning.plan import JoinedRows, JoinRequest, ScanRequest, format_value
 from crossfeed.serving.planning.runner import PlanRunner
@@ -22,6 +26,7 @@ from crossfeed.serving.scan.rows import RowStream
 from crossfeed.serving.scan.view_scan import ViewScan
 from crossfeed.serving.shortcuts import Shortcuts
 from crossfeed.serving.sql.functions import FunctionClasses
+from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.store.stored_table import TableVersion
 
 NOT_SUMMARIZED_STATE = "CF100"
@@ -29,6 +34,16 @@ NOT_SUMMARIZED_STATE = "CF100"
 _MIN_COMPILED_ROW_COUNT = 50_000
 # DuckDB assumes that any filter keeps a fifth of the rows, and may then hash the larger side of a join.
 _FILTER_FACTOR = 5
+_REPEAT_BYTES = 16 << 10  # Of a cached scan, besides its groups.
+
+
+class _LoweredGroups(NamedTuple):
+    """The `outputs` of a request, as values of the kernel's groups that pass the SQL `condition`."""
+
+    lowering: AggregateLowering
+    outputs: list[Value]
+    outputs_sql: str
+    condition: str
 
 
 class LocalQuery(PlanRunner):
@@ -58,6 +73,7 @@ class LocalQuery(PlanRunner):
             return ViewScan(context, versions[view_name], conditions, time_zone, check_canceled)
 
         self._open_scan = open_scan
+        self._versions, self._time_zone = versions, time_zone
         self._streams: list[RowStream] = []
         self._reducer = JoinReducer(self._open_scan)
 
@@ -76,6 +92,8 @@ class LocalQuery(PlanRunner):
         self._reducer.reduce_tables(request)
 
     def _run_scan(self, request: ScanRequest) -> str | None:
+        if sql := self._repeat_scan(request):
+            return sql
         if request.table_number is None:
             scan = self._open_scan(request.view_name, request.conditions)
         else:
@@ -110,23 +128,60 @@ class LocalQuery(PlanRunner):
             f" WHERE {format_value(row_count)} > 0" if request.kind == "partial groups" and not keys else ""
         )
         outputs_sql = ", ".join(map(format_value, outputs or [row_count]))
-        sql = f"SELECT {outputs_sql} FROM {self._get_next_table_name()} scanned{condition}"
-
-        def filter_groups(groups: pa.Table) -> pa.Table:
-            return self._drop_trailing_groups(sql, lowering.finish_groups(groups))
-
-        aggregates = list(lowering.aggregates)
+        lowered = _LoweredGroups(lowering, outputs, outputs_sql, condition)
+        filter_groups, aggregates = partial(self._filter_groups, lowered), list(lowering.aggregates)
         if self.shortcuts.maintains_results:
-            maintained = MaintainedScan(scan, keys, aggregates, self.shortcuts.uses_rollups)
+            maintained = MaintainedScan(
+                scan, keys, aggregates, self.shortcuts.uses_rollups, self.shortcuts.uses_change_log
+            )
             groups, self._method = maintained.aggregate_rows(filter_groups), maintained.method
+            if (repeated := maintained.repeated_scan) and (cache := self._get_repeat_cache(request)):
+                lowering.release_scan()
+                entry = (scan.plan.version.view, repeated, lowered)
+                cache.put(
+                    self._get_repeat_key(request), entry, repeated.byte_count + _REPEAT_BYTES, replaces=True
+                )
         else:
             groups = scan.aggregate_rows(keys, aggregates, filter_groups)
-        if groups is None:
-            return None
+        return None if groups is None else self._register_groups(lowered, groups)
+
+    def _repeat_scan(self, request: ScanRequest) -> str | None:
+        """Return the result of a request that has recurred, unless its scan must be planned."""
+        if (cache := self._get_repeat_cache(request)) and (entry := cache.get(self._get_repeat_key(request))):
+            (view, repeated, lowered), version = entry, self._versions[request.view_name]
+            with suppress(UnsupportedError):
+                if (
+                    view == version.view
+                    and (groups := repeated.aggregate_rows(version, self._check_canceled)) is not None
+                ):
+                    return self._register_groups(lowered, self._filter_groups(lowered, groups))
+        return None
+
+    def _get_repeat_cache(
+        self, request: ScanRequest
+    ) -> SizedCache[tuple[StoredView, RepeatedScan, _LoweredGroups]] | None:
+        registry, shortcuts = self._versions[request.view_name].results, self.shortcuts
+        is_used = shortcuts.maintains_results and shortcuts.uses_change_log and not self.explains
+        is_repeatable = request.kind != "rows" and request.table_number is None
+        return registry.repeated_scans if registry and is_used and is_repeatable else None
+
+    def _get_repeat_key(self, request: ScanRequest) -> Hashable:
+        return request, self._time_zone, self.returns_summaries
+
+    def _format_groups(self, lowered: _LoweredGroups) -> str:
+        return f"SELECT {lowered.outputs_sql} FROM {self._get_next_table_name()} scanned{lowered.condition}"
+
+    def _filter_groups(self, lowered: _LoweredGroups, groups: pa.Table) -> pa.Table:
+        return self._drop_trailing_groups(
+            self._format_groups(lowered), lowered.lowering.finish_groups(groups)
+        )
+
+    def _register_groups(self, lowered: _LoweredGroups, groups: pa.Table) -> str:
+        sql = self._format_groups(lowered)
         groups = groups if groups.column(0).num_chunks == 1 else self._drop_trailing_groups(sql, groups)
         self._register_table(groups)
-        if not condition:
-            self._direct_results[sql] = (groups, outputs)
+        if not lowered.condition:
+            self._direct_results[sql] = (groups, lowered.outputs)
         return sql
 
     def _read_rows(self, request: ScanRequest, scan: ViewScan) -> str:

@@ -78,7 +78,7 @@ class Pass:
 
 
 class ScanPlan:
-    """`check_canceled` raises to end the scan.
+    """`check_canceled` raises to end the scan. Lookup tables may be as long as for `table_row_count` rows.
 
     Attributes:
         residual_indexes: Those of the `conditions` that the kernel does not apply.
@@ -93,6 +93,7 @@ class ScanPlan:
         view_filters: Sequence[Value],
         conditions: Sequence[Value],
         check_canceled: Callable[[], None],
+        table_row_count: int = 0,
     ) -> None:
         self.context = context
         self.version = version
@@ -102,11 +103,15 @@ class ScanPlan:
         self._deleted_rows = version.fact.deleted_rows
         self._max_pass_row_count = MAX_WORD
         self.evaluator = Evaluator(context.evaluation, version.view, check_canceled)
-        self._check_canceled = check_canceled
+        self.check_canceled = check_canceled
         selection, ranges, range_conditions = self._select_blocks(conditions)
         word_ranges = {index: (low, high) for index, (_, low, high) in ranges.items()}
         self.compiler = Compiler(
-            version, self.evaluator, selection.segments, word_ranges, selection.max_row_count
+            version,
+            self.evaluator,
+            selection.segments,
+            word_ranges,
+            max(selection.max_row_count, table_row_count),
         )
         self.filters = [
             Filter(self.compiler.compile_value(value), *bounds) for value, *bounds in ranges.values()
@@ -134,7 +139,7 @@ class ScanPlan:
 
     def replan_scan(self, version: TableVersion, conditions: Sequence[Value]) -> "ScanPlan":
         """Return the plan of another scan of the same view."""
-        return ScanPlan(self.context, version, self.view_filters, conditions, self._check_canceled)
+        return ScanPlan(self.context, version, self.view_filters, conditions, self.check_canceled)
 
     def compile_unfiltered(self, value: Value) -> Operand | None:
         """Return an operand whose bounds hold for all rows of the version."""
@@ -223,7 +228,7 @@ class ScanPlan:
     def reserve_memory(self) -> Iterator[None]:
         """Wait until the scan may use `max_state_bytes`. Long queries hold no admission slot."""
         while not self.context.large_scan_slots.acquire(timeout=POLL_INTERVAL_SECONDS):
-            self._check_canceled()
+            self.check_canceled()
         try:
             yield
         finally:
@@ -231,7 +236,7 @@ class ScanPlan:
 
     def watch_tasks(self, tasks: Iterable[TaskT]) -> Iterator[TaskT]:
         for task in tasks:
-            self._check_canceled()
+            self.check_canceled()
             yield task
 
     def share_tasks(

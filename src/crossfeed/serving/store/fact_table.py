@@ -94,6 +94,18 @@ class FactVersion(SharedObject):
         return {segment.number: segment for segment in self.segments}
 
 
+@dataclass
+class FactChanges:
+    """The rows that have been deleted and inserted, each as segments by number and ascending addresses."""
+
+    removed: list[tuple[dict[int, ColumnSegment], Indexes]] = field(default_factory=list)
+    added: list[tuple[dict[int, ColumnSegment], Indexes]] = field(default_factory=list)
+
+    @property
+    def row_count(self) -> int:
+        return sum(len(addresses) for _, addresses in (*self.removed, *self.added))
+
+
 class _BuiltRows(NamedTuple):
     """The chunks of a new segment. `rows` are the indexes of its rows in the input."""
 
@@ -107,6 +119,7 @@ class FactTable:
 
     Attributes:
         key_index: None after a restart or a bulk load, until one has been built in the background.
+        changes: If not None, it gets the deleted and the inserted rows. Changing their words resets it.
     """
 
     def __init__(self, buffers: BufferGroup, arrow_types: Sequence[pa.DataType], key_count: int) -> None:
@@ -118,6 +131,7 @@ class FactTable:
         self._live_counts: dict[ColumnSegment, int] = {}
         self._segments: dict[int, ColumnSegment] = {}
         self.key_index: KeyIndex | None = KeyIndex(key_count)
+        self.changes: FactChanges | None = None
         self._index_build: BackgroundIndexBuild | None = None
         self._bitmaps = DeleteBitmaps()
         self._filter_counts = FilterCounts()
@@ -161,9 +175,13 @@ class FactTable:
             return list(self._build_rows(columns, np.arange(len(table))))
 
         self._reserve_index(row_count)
+        self.changes = self.changes if row_count < _MIN_BULK_ROW_COUNT else None
         for parts in map_in_threads(build_rows, tables, choose_thread_count(row_count)):
             for built in parts:
                 addresses = self._add_segment(built)
+                if self.changes:
+                    number = int(addresses[0]) // MAX_SEGMENT_ROW_COUNT
+                    self.changes.added.append(({number: self._segments[number]}, addresses))
                 if self.key_index and not self.key_index.insert_rows(built.hashes, addresses):
                     self.build_index(max(self.row_count, self.key_index.capacity))
         self._changed_count += row_count
@@ -181,6 +199,8 @@ class FactTable:
             )
         if len(addresses) != len(keys[0]):
             raise DataError(f"a version deletes {len(keys[0])} keys, of which the view has {len(addresses)}")
+        if self.changes:
+            self.changes.removed.append((self._segments.copy(), addresses))
         self._bitmaps.delete_rows(addresses)
         self._changed_count += len(addresses)
         counts = np.bincount(addresses // MAX_SEGMENT_ROW_COUNT)
@@ -219,6 +239,7 @@ class FactTable:
 
     def map_words(self, index: int, new_words: Words) -> None:
         """Replace each word `w` of a column by `new_words[w + 1]`, and NULL by `new_words[0]`."""
+        self.changes = None
         for number, old in self._segments.items():
             words = new_words[np.maximum(old.chunks[index].read_values(), -1) + 1]
             self._segments[number] = old.replace_chunk(index, build_chunk(self._buffers, words))

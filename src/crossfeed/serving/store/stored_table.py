@@ -16,7 +16,7 @@ from crossfeed.model.types import get_arrow_type
 from crossfeed.serving.maintained.registry import ResultRegistry
 from crossfeed.serving.store.buffers import BufferGroup, BufferPool
 from crossfeed.serving.store.dimension_table import DimensionTable, DimensionVersion
-from crossfeed.serving.store.fact_table import FactTable, FactVersion
+from crossfeed.serving.store.fact_table import FactChanges, FactTable, FactVersion
 from crossfeed.serving.store.merge_policy import MAX_SEGMENT_BYTES
 from crossfeed.serving.store.segments import MAX_SEGMENT_ROW_COUNT
 from crossfeed.serving.store.sharing import SharedObject
@@ -67,7 +67,7 @@ class StoredTable:
         arrow_types = [get_arrow_type(column.type) for column in view.fact.columns]
         arrow_types += [pa.int64()] * len(view.dimensions)
         self.fact = FactTable(self.buffers, arrow_types, view.fact.key_count)
-        self._results = ResultRegistry(pool)
+        self._results = ResultRegistry(self.buffers)
         self._sequence = self._change_count = 0
 
     @property
@@ -119,7 +119,8 @@ class StoredTable:
             self._change_count,
             self._results,
         )
-        self._results.add_version(version)
+        self._results.add_version(version, self.fact.changes)
+        self.fact.changes = FactChanges() if self._results.change_log else None
         return version
 
     def _change_fact_rows(self, changes: RelationDelta) -> None:
