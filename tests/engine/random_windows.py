@@ -43,7 +43,7 @@ class ChangingTables(LiteralTables):
 
     def change_tables(self, plan):
         changes = {}
-        for mirror in plan.mirrors:
+        for mirror in (item for item in plan.mirrors if item.table.source == "db"):
             table = f"db.{mirror.table.name}"
             ids = self._random.sample(range(self._row_count), self._random.choice([0, 1, 1, 2, 3, 20]))
             if not ids:

@@ -4,7 +4,7 @@
 
 A new user's 26 ordinary views were tried as written, and 16 were refused: five for window functions, three for aggregates, one
 each for `ASOF JOIN`, `VALUES`, `LATERAL`, `EXCEPT` and `ROLLUP`, and three for the clock. The documented rewrite of a running
-total stored every pair, and passed 9 GB on 129,000 rows. With this design 23 are exact as written. The clock is not built.
+total stored every pair, and passed 9 GB on 129,000 rows. With this design 23 are exact as written. The other three need [the clock](../planner/clock.md).
 
 ## Design
 

@@ -68,6 +68,7 @@ def run_pipeline(
 
     def list_nodes(config: "Config") -> list[list[str]]:
         has_exports = changes.has_exports if changes else bool(config.exports)
+        config = config.add_clock_source(is_required=bool(changes and changes.reads_clock))
         return list_node_arguments(config_path, config, workers, address, query_nodes, has_exports)
 
     with ExitStack() as shutdown:

@@ -47,9 +47,10 @@ def extract_definitions(config: Config) -> Definitions:
     def dump_section(section: Section, excluded: Any) -> dict[str, Any]:
         return section.model_dump(mode="json", exclude=excluded, exclude_defaults=True)
 
+    sources = config.declared_sources
     return Definitions(
-        {name: dump_section(source, list_secret_fields(source)) for name, source in config.sources.items()},
-        {name: len(source.urls) for name, source in config.sources.items()},
+        {name: dump_section(source, list_secret_fields(source)) for name, source in sources.items()},
+        {name: len(source.urls) for name, source in sources.items()},
         {
             name: dump_section(view, view.export and {"export": list_secret_fields(view.export)})
             for name, view in config.views.items()
@@ -81,7 +82,7 @@ def merge_definitions(config: Config, definitions: Definitions) -> Config:
             options = options_by_url.get(export["url"]) if has_options else config.storage.options
             settings = settings | {"export": export | {"options": options}}
         views[name] = ViewConfig.model_validate(settings)
-    return config.model_copy(update={"sources": sources, "views": views})
+    return config.model_copy(update={"sources": sources, "views": views}).add_clock_source()
 
 
 def check_url_is_known(source_name: str, source: SourceConfig, shard: int) -> None:

@@ -44,7 +44,7 @@ def load_config(path: Path) -> Config:
         config = Config.model_validate(document)
         config.cluster.read_secret()
         config._path = path.absolute()
-        return _resolve_paths(config, path.absolute())
+        return _resolve_paths(config, path.absolute()).add_clock_source()
     except OSError as error:
         raise ConfigError(f"cannot read {path}: {error.strerror}") from None
     except UnicodeDecodeError as error:

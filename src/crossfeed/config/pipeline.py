@@ -3,7 +3,7 @@
 import os
 import re
 from pathlib import Path
-from typing import Annotated, Any, Self
+from typing import Annotated, Any, Literal, Self
 from urllib.parse import urlsplit
 
 from pydantic import AfterValidator, Field, PrivateAttr, SecretStr, StringConstraints, model_validator
@@ -12,8 +12,9 @@ from crossfeed.config.base import Section, StorageUrl
 from crossfeed.config.export import ExportConfig
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.config.monitoring import MonitoringConfig
-from crossfeed.config.sources import SourceConfig
+from crossfeed.config.sources import ClockConfig, SourceConfig
 from crossfeed.model.addresses import Address
+from crossfeed.model.clock import CLOCK_SOURCE, may_read_clock
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.names import MAX_IDENTIFIER_BYTES, truncate_identifier
 
@@ -164,6 +165,7 @@ class ViewConfig(Section):
     """
 
     sql: str
+    dialect: Literal["duckdb", "postgres"] = "duckdb"
     group: Annotated[str, StringConstraints(min_length=1, max_length=200)] | None = None
     served: bool = True
     # Alignment bounds the skew between sources. It is off because the slowest source then sets the lag.
@@ -201,6 +203,8 @@ class Config(Section):
                     f"{MAX_IDENTIFIER_BYTES} bytes, to which PostgreSQL truncates an identifier"
                 )
         for name, source in self.sources.items():
+            if source.type == "clock":
+                raise ValueError(f"sources.{name} is not needed: a view that calls now() gets a clock source")
             if len(set(source.urls)) < len(source.urls):
                 raise ValueError(f"sources.{name}.urls lists a shard twice, which would double its rows")
         for user_name, user in self.gateway.users.items():
@@ -226,6 +230,20 @@ class Config(Section):
         if not self.served_views:
             raise ValueError("every view has served = false")
         return self
+
+    def add_clock_source(self, is_required: bool = False) -> Self:
+        """Return the configuration with the clock source, if that `is_required` or a view may read it."""
+        sources = self.declared_sources
+        is_needed = is_required or any(map(may_read_clock, self.view_sql.values()))
+        if not is_needed or CLOCK_SOURCE in map(str.lower, sources):
+            return self
+        return self.model_copy(
+            update={"sources": sources | {CLOCK_SOURCE: ClockConfig.from_sources(sources)}}
+        )
+
+    @property
+    def declared_sources(self) -> dict[str, SourceConfig]:
+        return {name: source for name, source in self.sources.items() if source.type != "clock"}
 
     @property
     def served_views(self) -> dict[str, ViewConfig]:

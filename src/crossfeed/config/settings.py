@@ -36,7 +36,7 @@ def _iterate_settings(config: Config) -> Iterator[tuple[str, Any]]:
             if name != "users":
                 yield f"{section_name}.{name}", value
     yield from ((USERS_PREFIX + name, user) for name, user in config.gateway.users.items())
-    for name, source in config.sources.items():
+    for name, source in config.declared_sources.items():
         yield from ((f"sources.{name}.urls[{shard}]", url) for shard, url in enumerate(source.urls))
         for field in list_secret_fields(source) - {"urls"}:
             yield f"sources.{name}.{field}", getattr(source, field)

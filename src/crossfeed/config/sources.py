@@ -1,10 +1,10 @@
 """The `[sources.NAME]` sections."""
 
 import zoneinfo
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, Self
 
 import duckdb
-from pydantic import AfterValidator, ByteSize, Field, model_validator
+from pydantic import AfterValidator, ByteSize, Field, PrivateAttr, model_validator
 
 from crossfeed.config.base import Section
 from crossfeed.model.types import normalize_type
@@ -183,6 +183,28 @@ class ClickHouseConfig(BaseSourceConfig):
     poll_interval_seconds: float = Field(default=2.0, gt=0)
 
 
+class ClockConfig(BaseSourceConfig):
+    """The source of `now()`. No file has it: `Config.add_clock_source` adds it."""
+
+    type: Literal["clock"]
+    _reference_sources: "dict[str, SourceConfig]" = PrivateAttr({})
+
+    @classmethod
+    def from_sources(cls, sources: "dict[str, SourceConfig]") -> Self:
+        config = cls(type="clock", urls=["clock://"], access="mirror")
+        config._reference_sources = sources
+        return config
+
+    @property
+    def reference_sources(self) -> "dict[str, SourceConfig]":
+        """The sources whose clocks confirm a jump."""
+        return self._reference_sources
+
+    @property
+    def tables(self) -> dict[str, TableConfig]:
+        return {}
+
+
 SourceConfig = Annotated[
     PostgresConfig
     | MySqlConfig
@@ -190,6 +212,7 @@ SourceConfig = Annotated[
     | ValkeyConfig
     | DeltaConfig
     | IcebergConfig
-    | ClickHouseConfig,
+    | ClickHouseConfig
+    | ClockConfig,
     Field(discriminator="type"),
 ]

@@ -13,6 +13,7 @@ from crossfeed.engine.operators.group_summary import GroupSummaryOperator, Quant
 from crossfeed.engine.operators.keyless_mirror import KeylessMirrorOperator
 from crossfeed.engine.operators.mirror import MirrorOperator
 from crossfeed.engine.operators.stream import StreamOperator
+from crossfeed.engine.operators.threshold import ThresholdOperator
 from crossfeed.engine.operators.top_rows import TopRowsOperator
 from crossfeed.engine.operators.union_all import UnionAllOperator
 from crossfeed.engine.operators.unnest import UnnestOperator
@@ -25,6 +26,7 @@ from crossfeed.model.operations import (
     AsOfMatch,
     ConstantRows,
     GroupSummary,
+    Threshold,
     TopRows,
     UnionAll,
     Unnest,
@@ -57,6 +59,8 @@ def list_operators(state: RangeState) -> dict[str, Callable[[], Operator]]:
                 operators[stage.name] = partial(UnnestOperator, stage, state)
             case Window():
                 operators[stage.name] = partial(WindowOperator, stage, state)
+            case Threshold():
+                operators[stage.name] = partial(ThresholdOperator, stage, state)
             case AsOfMatch():
                 operators[stage.name] = partial(AsOfMatchOperator, stage, state)
             case GroupSummary():

@@ -151,6 +151,10 @@ class AsOfMatch(BaseOperation, frozen=True):
     is_forward: bool
 
 
+class Threshold(AsOfMatch, frozen=True):
+    """Each left row, followed by the BOOLEAN result of the comparison with the only right row's time."""
+
+
 class GroupSummary(BaseOperation, frozen=True):
     """A row for each value of `partition_by`, followed by the aggregates `calls`. It ignores errors.
 
@@ -168,7 +172,9 @@ class ConstantRows(BaseOperation, frozen=True):
     row_count: int
 
 
-Operation = Aggregate | TopRows | UnionAll | Unnest | Window | AsOfMatch | GroupSummary | ConstantRows
+Operation = (
+    Aggregate | TopRows | UnionAll | Unnest | Window | AsOfMatch | Threshold | GroupSummary | ConstantRows
+)
 
 
 def has_unique_key(operation: Operation) -> bool:

@@ -25,6 +25,7 @@ from crossfeed.planner.clauses.joins import FromItem, JoinBinder, UnboundJoin
 from crossfeed.planner.clauses.modifiers import rewrite_modifiers
 from crossfeed.planner.clauses.select import EnclosingQuery, SelectBinder
 from crossfeed.planner.clauses.state import NULL_TYPE, Query, QueryState
+from crossfeed.planner.clock_calls import replace_clock_calls
 from crossfeed.planner.expressions import bind_expression
 from crossfeed.planner.logical import Block, Scan
 from crossfeed.planner.sandbox import Sandbox, build_empty_query
@@ -74,6 +75,7 @@ class Binder:
         mirrors: Sequence[Mirror] = (),
     ) -> None:
         self._read_columns = {(item.table.label, c.name) for item in mirrors for c in item.table.columns}
+        replace_clock_calls(queries.values(), describe_table, sandbox)
         self._queries = queries
         self._describe_table = describe_table
         self._sandbox = sandbox

@@ -10,6 +10,7 @@ from crossfeed.model.operations import (
     FunctionCall,
     GroupSummary,
     Operation,
+    Threshold,
     TopRows,
     UnionAll,
     Unnest,
@@ -116,7 +117,8 @@ def _format_operation(operation: Operation) -> list[str]:
                 )
             )
             operator = ("<" if operation.is_forward else ">") + ("" if operation.is_strict else "=")
-            lines.append(f"  nearest match of {left} {operator} {right}")
+            action = "ordered test" if isinstance(operation, Threshold) else "nearest match"
+            lines.append(f"  {action} of {left} {operator} {right}")
         case ConstantRows():
             lines.append(f"  {operation.row_count} constant rows")
     return lines

@@ -36,8 +36,11 @@ def build_keys(left: Scalar, right: Scalar, sandbox: Sandbox) -> tuple[Scalar, S
 
 def build_ordered_keys(left: Scalar, right: Scalar, sandbox: Sandbox) -> tuple[Scalar, Scalar] | None:
     """Return the operands of `left < right` in the type in which they compare, if that has a fixed width."""
-    if not left.variables or not right.variables:
-        return None
+    return convert_to_ordered_type(left, right, sandbox) if left.variables and right.variables else None
+
+
+def convert_to_ordered_type(left: Scalar, right: Scalar, sandbox: Sandbox) -> tuple[Scalar, Scalar] | None:
+    """Like `build_ordered_keys`, also for an operand without variables that is not a literal."""
     key_type = sandbox.find_comparison_type(left.type, right.type)
     if key_type is None or get_carried_type(key_type) in ("VARCHAR", "BLOB"):
         return None

@@ -91,6 +91,15 @@ class Projection(Derived):
 
 
 @dataclass(frozen=True, eq=False)
+class UniqueProjection(Projection):
+    """A projection that has at most one row for each value of `partition_by`."""
+
+    @property
+    def primary_key(self) -> tuple[Variable, ...]:
+        return tuple(self.variables[name] for name in self.partition_by)
+
+
+@dataclass(frozen=True, eq=False)
 class Applied(Derived):
     """The result of `operation`, which has no name, inputs or columns yet."""
 
@@ -242,9 +251,19 @@ class LogicalView:
 def rewrite_blocks(view: LogicalView, rewrite_block: Callable[[Block], LogicalNode]) -> LogicalView:
     """Rewrite the root block of `view` and of each derived relation in it, innermost first."""
 
+    def rewrite_root(view: LogicalView) -> LogicalView:
+        assert isinstance(view.root, Block)
+        return replace(view, root=rewrite_block(view.root))
+
+    return rewrite_views(view, rewrite_root)
+
+
+def rewrite_views(view: LogicalView, rewrite: Callable[[LogicalView], LogicalView]) -> LogicalView:
+    """Like `rewrite_blocks`, for a rule that also changes outputs."""
+
     def rewrite_view(view: LogicalView) -> LogicalView:
         assert isinstance(view.root, Block)
-        return replace(view, root=rewrite_block(rewrite_leaves(view.root)))
+        return rewrite(replace(view, root=rewrite_leaves(view.root)))
 
     def rewrite_leaves(block: Block) -> Block:
         scans = (rewrite_derived(scan) if isinstance(scan, Derived) else scan for scan in block.scans)

@@ -19,6 +19,7 @@ from crossfeed.planner.logical import (
     KeyPair,
     LogicalNode,
     Scan,
+    UniqueProjection,
 )
 from crossfeed.planner.scalar import Scalar, Variable, conjoin_scalars
 
@@ -78,7 +79,7 @@ class Pipeline:
 
     @staticmethod
     def from_scan(scan: Scan | Derived) -> "Pipeline":
-        is_identified = (isinstance(scan, Scan) and scan.primary_key) or (
+        is_identified = (isinstance(scan, Scan | UniqueProjection) and scan.primary_key) or (
             isinstance(scan, Applied) and has_unique_key(scan.operation)
         )
         # A source may hold both 0.0 and -0.0 as keys, which a join treats as equal.

@@ -1,8 +1,13 @@
 """Plans a view: parse and check, bind and inline, rewrite the tree, emit the stages, rewrite the plan."""
 
 from collections.abc import Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
+from functools import partial
 
+import msgspec
+
+from crossfeed.model.clock import CLOCK_DESCRIPTION, CLOCK_SOURCE, CLOCK_TABLE
+from crossfeed.model.errors import ConfigError
 from crossfeed.model.plan import Plan
 from crossfeed.model.schema import TableDescription
 from crossfeed.planner.binder import Binder, DescribeTable
@@ -15,22 +20,18 @@ from crossfeed.planner.rules.aggregate_below_dimensions import aggregate_below_d
 from crossfeed.planner.rules.bind_dimensions_late import bind_dimensions_late
 from crossfeed.planner.rules.bucket_band_joins import bucket_band_joins
 from crossfeed.planner.rules.detach_left_dimensions import detach_left_dimensions
+from crossfeed.planner.rules.join_clock import join_clock
 from crossfeed.planner.rules.limit_row_numbers import limit_row_numbers
 from crossfeed.planner.rules.merge_dimensions import merge_dimensions
 from crossfeed.planner.rules.order_joins import order_joins
 from crossfeed.planner.rules.push_down_conditions import push_down_conditions
 from crossfeed.planner.rules.stream_stable_stages import stream_stable_stages
-from crossfeed.planner.sandbox import Sandbox
+from crossfeed.planner.sandbox import CLOCK_CALL, Sandbox
 from crossfeed.planner.scalar import Scalar, cast_scalar
 from crossfeed.planner.syntax import build_refusal, name_view_in_errors
 
-_TREE_RULES = (
-    push_down_conditions,
-    limit_row_numbers,
-    bucket_band_joins,
-    detach_left_dimensions,
-    order_joins,
-)
+_FILTER_RULES = (push_down_conditions, limit_row_numbers)
+_JOIN_RULES = (bucket_band_joins, detach_left_dimensions, order_joins)
 _PLAN_RULES = (merge_dimensions, bind_dimensions_late)
 # These remove stored rows that a semijoin could refer to, so they do not apply to a stored plan.
 _STATE_RULES = (stream_stable_stages, aggregate_below_dimensions)
@@ -51,10 +52,10 @@ def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: Descr
 
     with closing(Sandbox()) as sandbox:
         binder = Binder(parse_views(view_name, view_sql, sandbox), record_size, sandbox)
-        plan = _build_plan(view_name, binder)
+        plan = _build_plan(view_name, binder, record_size, sandbox)
         if binder.rewriter.has_ties:
             binder = Binder(parse_views(view_name, view_sql, sandbox), record_size, sandbox, plan.mirrors)
-            plan = _build_plan(view_name, binder)
+            plan = _build_plan(view_name, binder, record_size, sandbox)
     row_counts = {mirror.name: sizes[mirror.table.label] for mirror in plan.mirrors}
     plan = rewrite_plan(plan, row_counts)
     for apply_rule in _STATE_RULES:
@@ -69,15 +70,25 @@ def rewrite_plan(plan: Plan, row_counts: Mapping[str, int]) -> Plan:
     return plan
 
 
-def _build_plan(view_name: str, binder: Binder) -> Plan:
+def _build_plan(view_name: str, binder: Binder, describe_table: DescribeTable, sandbox: Sandbox) -> Plan:
+    def describe_clock() -> TableDescription:
+        with suppress(ConfigError):
+            table = describe_table(CLOCK_SOURCE, (CLOCK_TABLE,))
+            if table.schema == CLOCK_DESCRIPTION.schema:
+                return table
+        raise build_refusal(f"now() beside another source named {CLOCK_SOURCE!r}", "Rename that source.")
+
     query = binder.bind_view(view_name)
     with name_view_in_errors(view_name):
         view = LogicalView(query.block, tuple((n, _convert_output(value)) for n, value in query.outputs))
-        for rewrite_tree in _TREE_RULES:
+        bind_clock = partial(join_clock, describe_clock=describe_clock, sandbox=sandbox)
+        for rewrite_tree in (*_FILTER_RULES, bind_clock, *_JOIN_RULES):
             view = rewrite_tree(view)
         plan = emit_plan(build_pipeline(view.root), view.outputs)
         if not plan.mirrors:
             raise build_refusal("a view that reads no source table", "Put it in the WITH of its readers.")
+        if CLOCK_CALL.encode() in msgspec.msgpack.encode(plan):
+            raise build_refusal("now() or current_date as a constant argument of a window or an aggregate")
         return plan
 
 

@@ -4,6 +4,7 @@ from contextlib import closing
 from dataclasses import dataclass, field
 from functools import cache
 
+from crossfeed.model.clock import CLOCK_FUNCTIONS
 from crossfeed.model.errors import ConfigError
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.syntax import Node, build_refusal, iterate_children, iterate_nodes
@@ -179,7 +180,7 @@ def _find_unsupported_join(join: Node) -> str | None:
     return None
 
 
-def _check_function(call: Node) -> None:
+def _check_function(call: Node, is_in_macro: bool = False) -> None:
     name = call["function_name"].lower()
     catalog = _load_function_catalog()
     if name in UNNEST_FUNCTIONS:
@@ -188,6 +189,8 @@ def _check_function(call: Node) -> None:
         raise build_refusal(f"the aggregate function {name.removesuffix('_star')}()", _QUERY_HINT)
     # With one argument, `age` subtracts it from the current date.
     is_age_from_today = name == "age" and len(call["arguments"]) + bool(call["schema"]) < 2
+    if name in CLOCK_FUNCTIONS and not is_in_macro:
+        return
     if name in catalog.volatile or _depends_on_context(name) or is_age_from_today:
         raise _build_nondeterminism_error(f"{name}()")
     if reason := _find_macro_refusal(name):
@@ -237,7 +240,7 @@ def _find_macro_refusal(name: str) -> str | None:
                 elif node.get("class") == "SUBQUERY":
                     raise build_refusal("a subquery in a macro")
                 elif node.get("class") == "FUNCTION" and node["function_name"] not in (name, "error"):
-                    _check_function(node)
+                    _check_function(node, is_in_macro=True)
         except ConfigError as error:
             return error.message
     return None

@@ -9,9 +9,13 @@ import duckdb
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.private_database import open_private_database
-from crossfeed.model.schema import Column
+from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, Column
 from crossfeed.model.types import normalize_type, quote_identifier
 from crossfeed.planner.syntax import MAX_SQL_LENGTH, Node, build_refusal
+
+CLOCK_FUNCTION = f"{HIDDEN_COLUMN_PREFIX}now"
+CLOCK_CALL = f"{CLOCK_FUNCTION}()"
+"""Stands for the current time until the rule `join_clock`. In the sandbox, its evaluation fails."""
 
 _RESERVED_CATALOGS = {"main", "memory", "system", "temp", "pg_catalog", "information_schema"}
 
@@ -21,6 +25,8 @@ class Sandbox:
 
     def __init__(self) -> None:
         self._connection = open_private_database(enable_external_access=False)
+        failure = "CAST(concat('now() is not a constant') AS TIMESTAMP WITH TIME ZONE)"
+        self._connection.execute(f"CREATE MACRO {CLOCK_CALL} AS {failure}")
 
     def close(self) -> None:
         self._connection.close()

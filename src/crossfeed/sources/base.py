@@ -66,6 +66,10 @@ class Source(ABC, Generic[ConfigT]):
         `checkpoint` is the last durable one. It may name servers through which a session would connect.
         """
 
+    def fetch_time(self) -> float | None:
+        """Return the Unix time on the server's clock, or None if the store has no server."""
+        return None
+
     def profile_table(self, table: TableSchema) -> TableProfile:
         """Estimate from statistics or a small sample, without changing the source."""
         return TableProfile()

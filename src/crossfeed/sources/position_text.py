@@ -40,4 +40,7 @@ def parse_position(text: str) -> ParsedPosition:
     if re.fullmatch(r"[^=,]+=[0-9]{1,20}(,[^=,]+=[0-9]{1,20})*", text):
         pairs = (item.split("=") for item in text.split(","))
         return ParsedPosition("table_versions", {name: (int(version),) for name, version in pairs})
+    if match := re.fullmatch(r"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d)(?:\.(\d{1,6}))?\+00", text):
+        digits = re.sub(r"\D", "", match[1]) + (match[2] or "").ljust(6, "0")
+        return ParsedPosition("timestamp", {"": (int(digits),)})
     return ParsedPosition(None, {})

@@ -18,6 +18,7 @@ _CONNECTOR_CLASSES = {
     "delta": "crossfeed.sources.delta.source:DeltaSource",
     "iceberg": "crossfeed.sources.iceberg.source:IcebergSource",
     "clickhouse": "crossfeed.sources.clickhouse.source:ClickHouseSource",
+    "clock": "crossfeed.sources.clock:ClockSource",
 }
 
 

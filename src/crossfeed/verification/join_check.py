@@ -15,6 +15,7 @@ import duckdb
 
 from crossfeed.engine.operators.accumulators import sum_exactly
 from crossfeed.model.cell_errors import get_value_column_name, is_error_column
+from crossfeed.model.clock import CLOCK_DESCRIPTION, CLOCK_TIME_COLUMN
 from crossfeed.model.errors import DataError
 from crossfeed.model.plan import Plan
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, TableDescription
@@ -22,7 +23,7 @@ from crossfeed.model.types import get_carried_type, quote_identifier
 from crossfeed.planner.binder import Binder, DescribeTable
 from crossfeed.planner.clauses.grouping import EXACT_SUM_FUNCTIONS
 from crossfeed.planner.references import parse_views
-from crossfeed.planner.sandbox import Sandbox, get_catalog_name
+from crossfeed.planner.sandbox import CLOCK_CALL, Sandbox, get_catalog_name
 from crossfeed.planner.syntax import Node, get_name_path, iterate_nodes
 from crossfeed.storage.records import ViewDefinition
 from crossfeed.verification.database import CATALOG_NAME, define_columns, insert_rows
@@ -77,6 +78,7 @@ def compare_with_join(
             name, sum_exactly, [database.sqltype(f"{sql_type}[]")], database.sqltype("VARCHAR")
         )
     register_guard_functions(database)
+    _define_clock(database, plan)
     # A table for the join's rows drops any collation, under which different strings would be equal.
     for name in ("actual", "expected"):
         database.execute(f"CREATE TABLE {_SCHEMA}.{name} ({', '.join(define_columns(plan.columns))})")
@@ -114,6 +116,17 @@ def compare_with_join(
         "expressions make it ambiguous which tied rows its ranking has chosen",
         "End the ranking's ORDER BY with a key, or rebuild the view with `verify --repair --force`.",
     )
+
+
+def _define_clock(database: duckdb.DuckDBPyConnection, plan: Plan) -> None:
+    """Give `now()` the time of the version. Without a mirror of the clock, no result depends on it."""
+    microseconds = 0
+    for mirror in plan.mirrors:
+        if mirror.table == CLOCK_DESCRIPTION.schema:
+            column = f"c{mirror.table.value_names.index(CLOCK_TIME_COLUMN)}"
+            query = f"SELECT epoch_us({column}) FROM {_SCHEMA}.mirror_{mirror.name}"
+            [(microseconds,)] = database.sql(query).fetchall()
+    database.execute(f"CREATE MACRO {CLOCK_CALL} AS make_timestamptz({microseconds})")
 
 
 def _has_error_cells(database: duckdb.DuckDBPyConnection, plan: Plan) -> bool:

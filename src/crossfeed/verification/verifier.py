@@ -12,6 +12,7 @@ from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import TransientError
 from crossfeed.model.plan import Mirror
+from crossfeed.sources.clock import ClockSource
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import ShardId, ViewDefinition, read_view_snapshot
 from crossfeed.verification.database import open_scratch_database
@@ -107,6 +108,8 @@ def _check_mirrors(
             )
 
         for mirror in definition.list_read_mirrors():
+            if isinstance(shards[ShardId(mirror.table.source, 0)], ClockSource):
+                continue  # The next tick replaces its only row.
             for shard in range(mirror.shard_count):
                 for attempt in range(1, _ATTEMPT_COUNT + 1):
                     try:

@@ -12,6 +12,7 @@ from contextlib import contextmanager, suppress
 from crossfeed.catalog.reconciliation import check_config, store_catalog
 from crossfeed.cluster.configuration.reload import ConfigWatcher
 from crossfeed.config.definitions import extract_definitions
+from crossfeed.model.clock import CLOCK_SOURCE
 from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.storage.definition_records import (
     DefinitionProblem,
@@ -70,10 +71,12 @@ class SupervisorConfig:
 
     Attributes:
         has_exports: Whether the applied definitions have any.
+        reads_clock: Whether a build reads the clock source, which the file's views need not.
     """
 
     def __init__(self, watcher: ConfigWatcher, storage: PipelineStorage) -> None:
         self.has_exports = bool(watcher.config.exports)
+        self.reads_clock = False
         self._watcher = watcher
         self._known_request_ids = {store_catalog(watcher.config, storage)}
         watcher.follow_signals(lambda: self._apply_file(storage))
@@ -98,7 +101,9 @@ class SupervisorConfig:
         while True:
             time.sleep(_POLL_INTERVAL)
             with suppress(TransientError):
-                applied = read_catalog(metadata).applied
+                applied = (catalog := read_catalog(metadata)).applied
+                mirrors = (mirror for item in catalog.definitions for mirror in item.plan.mirrors)
+                self.reads_clock = any(mirror.table.source == CLOCK_SOURCE for mirror in mirrors)
                 for change in (applied, read_request_state(metadata).request):
                     if change and change.request_id not in self._known_request_ids:
                         self._known_request_ids.add(change.request_id)

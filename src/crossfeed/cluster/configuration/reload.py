@@ -21,6 +21,7 @@ from crossfeed.config.definitions import Definitions, extract_definitions, merge
 from crossfeed.config.loader import load_config
 from crossfeed.config.pipeline import Config
 from crossfeed.config.settings import is_used_by_role, list_settings, needs_restart
+from crossfeed.model.clock import CLOCK_SOURCE
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.storage.definition_records import AppliedDefinitions, UnknownOutcomeError
 
@@ -63,6 +64,7 @@ class ConfigWatcher:
         else:
             signal.signal(signal.SIGHUP, lambda number, frame: self._signals.put(number))
             self.config = self.file_config = load_config(path)
+        self.config = self.file_config = self._add_own_source(self.file_config)
         self.file_definitions = extract_definitions(self.file_config)
 
     def wait_for_start(self) -> None:
@@ -149,6 +151,7 @@ class ConfigWatcher:
 
     def adopt_file(self, file_config: Config) -> None:
         with self._lock:
+            file_config = self._add_own_source(file_config)
             self.file_config, applied = file_config, self._applied
             self.config = merge_definitions(file_config, applied.definitions) if applied else file_config
             self.handle_change(self.config)
@@ -160,6 +163,10 @@ class ConfigWatcher:
                 self._applied = applied
                 self.adopt_file(self.load_secrets(applied.definitions))
             return self.config
+
+    def _add_own_source(self, config: Config) -> Config:
+        """The capture of the clock also serves views that are not in its file."""
+        return config.add_clock_source(is_required=self._scope[1] == CLOCK_SOURCE)
 
     def _receive_message(self) -> Any:
         try:

@@ -48,12 +48,14 @@ class AsOfMatchOperator(LocalOperator):
         self._left, self._right = (state.relations[name] for name in operation.inputs)
         self._left_layout, self._right_layout = (state.layouts[name] for name in operation.inputs)
         self._key_count = len(operation.left_columns) - operation.time_count
-        times = operation.columns[-operation.time_count :]
-        self._result_names = state.layouts[operation.name].get_stored_names(item.name for item in times)
+        results = operation.columns[-operation.time_count :]
+        self._result_names = state.layouts[operation.name].get_stored_names(item.name for item in results)
+        types = {column.name: column.type for column in operation.columns}
+        time_types = [types[name] for name in operation.left_columns[self._key_count :]]
         direction = "DESC" if operation.is_forward else "ASC"
         # NULL passes no comparison, so it is before all times on the left, and after them on the right.
         left_keys, right_keys = (
-            [SortKey(item.type, f"{direction} NULLS {side}") for item in times] for side in ("FIRST", "LAST")
+            [SortKey(item, f"{direction} NULLS {side}") for item in time_types] for side in ("FIRST", "LAST")
         )
         self._left_rows = SortedRows(self._left, left_keys, partial(self._read_keys, False))
         self._right_rows = SortedRows(self._right, right_keys, partial(self._read_keys, True))
@@ -83,11 +85,10 @@ class AsOfMatchOperator(LocalOperator):
     def _find_affected_rows(self, changes: Entries) -> Ranges:
         """Return the left rows whose match may differ after the `changes` of the right side."""
         left, right, size = self._left_rows, self._right_rows, self._block_size
-        find_first_match = left.find_ends if self._operation.is_strict else left.find_starts
-        starts, ends = find_first_match(changes, size), left.find_ends(changes, GROUP_SIZE)
+        starts, ends = self._find_first_matches(changes), left.find_ends(changes, GROUP_SIZE)
         block = right.find_range(changes, size)
         has_next = block.ends < right.find_ends(changes, GROUP_SIZE)
-        ends[has_next] = find_first_match(right.read_entries(block.ends[has_next]), size)
+        ends[has_next] = self._find_first_matches(right.read_entries(block.ends[has_next]))
         sizes = block.ends - block.starts
         _, block_ids = np.unique(2 * block.starts + (sizes > 0), return_inverse=True)
         signs = np.where(BEFORE_STEP[self._right.states[get_slots(changes)]], -1, 1)
@@ -96,6 +97,17 @@ class AsOfMatchOperator(LocalOperator):
         has_error = is_unknown(changes)
         starts[has_error], ends[has_error] = left.find_range(changes[has_error], GROUP_SIZE)
         return Ranges(starts, ends).merge_overlaps()
+
+    def _find_first_matches(self, right_entries: Entries) -> Indexes:
+        """Return the rank of the first left row that each of `right_entries` passes the inequality with."""
+        left = self._left_rows
+        find_ranks = left.find_ends if self._operation.is_strict else left.find_starts
+        return find_ranks(right_entries, self._block_size)
+
+    def _build_results(self, entries: Entries, matches: Indexes, is_known: Mask) -> Sequence[pa.Array]:
+        """`matches` are right slots, or -1. A left row `is_known` if it has no NULL key and no error."""
+        time_names = self._right_layout.get_stored_names(self._operation.right_columns[self._key_count :])
+        return self._right.read_columns(time_names, matches)
 
     def _match_rows(self, entries: Entries) -> pa.Table:
         """Return the output for the left rows `entries`."""
@@ -116,9 +128,9 @@ class AsOfMatchOperator(LocalOperator):
         matches[is_matched] = right.read_slots(ends[is_matched] - 1)
         is_failed = self._find_left_errors(slots) | (error_slots >= 0)
         matches[is_failed] = -1
-        time_names = self._right_layout.get_stored_names(self._operation.right_columns[self._key_count :])
+        results = self._build_results(entries, matches, is_complete & ~is_failed)
         columns = dict(zip(rows.column_names, rows.columns, strict=True))
-        columns |= zip(self._result_names, self._right.read_columns(time_names, matches), strict=True)
+        columns |= zip(self._result_names, results, strict=True)
         if ERROR_MASK_COLUMN in self.relation.schema.names:
             columns |= self._mark_errors(slots, is_failed, error_slots)
         return pa.table(columns, schema=self.relation.schema)

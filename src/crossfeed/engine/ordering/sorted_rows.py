@@ -119,6 +119,12 @@ def is_unknown(entries: Entries) -> Mask:
     return flags == _UNKNOWN
 
 
+def has_first_value(entries: Entries) -> Mask:
+    """Return which `entries` have a first sort key that is neither NULL nor unknown."""
+    flags: np.ndarray = _convert_to_bytes(entries)[:, GROUP_SIZE]
+    return flags == _VALUE
+
+
 def mark_unknown(entries: Entries) -> Entries:
     """Return the entries that the same rows would have if they were `KeyColumns.is_unknown`."""
     entry_bytes = _convert_to_bytes(entries)

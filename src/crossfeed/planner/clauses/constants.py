@@ -5,6 +5,7 @@ from crossfeed.model.types import get_carried_type
 from crossfeed.planner.clauses.derived import build_constant_rows
 from crossfeed.planner.clauses.joins import FromItem
 from crossfeed.planner.clauses.state import NULL_TYPE
+from crossfeed.planner.clock_calls import has_clock_call
 from crossfeed.planner.logical import Block
 from crossfeed.planner.restrictions import SERIES_FUNCTIONS, check_unresolved_name
 from crossfeed.planner.sandbox import Sandbox
@@ -38,6 +39,8 @@ def bind_constant_table(table: Node, sandbox: Sandbox) -> FromItem:
     if table["type"] == "EMPTY":
         rows = build_constant_rows("SELECT true", 1, [Variable("exists", "BOOLEAN")])
         return FromItem(Block((rows,)), Scope(()), table, table)
+    if has_clock_call(table):
+        raise build_refusal("now() or current_date in VALUES or in this table function", "Use a SELECT.")
     for node in iterate_nodes(table):
         if node.get("class") == "COLUMN_REF":
             check_unresolved_name(node["column_names"][0])

@@ -15,6 +15,7 @@ from crossfeed.model.operations import (
     FunctionCall,
     GroupSummary,
     Reach,
+    Threshold,
     TopRows,
     UnionAll,
     Unnest,
@@ -24,6 +25,7 @@ from crossfeed.model.operations import (
 from crossfeed.model.plan import MatchLimit
 from crossfeed.model.row_errors import OWN_ERROR_BIT_COUNT
 from crossfeed.model.types import get_carried_type
+from crossfeed.planner.clock_calls import reads_clock
 from crossfeed.planner.emit import make_unique_name
 from crossfeed.planner.logical import (
     Applied,
@@ -34,6 +36,7 @@ from crossfeed.planner.logical import (
     LogicalView,
     Predicate,
     Projection,
+    UniqueProjection,
 )
 from crossfeed.planner.pipeline import DIMENSION_ROW_COUNT, REPLICATION_SIZE_RATIO
 from crossfeed.planner.scalar import Scalar, Variable, cast_scalar, compose_scalar
@@ -67,11 +70,11 @@ class DerivedCall:
     @property
     def arguments(self) -> tuple[Scalar, ...]:
         """A constant stays in the SQL, because some functions require one."""
-        return tuple(dict.fromkeys(p for p in self.pieces if isinstance(p, Scalar) and p.variables))
+        return tuple(dict.fromkeys(p for p in self.pieces if isinstance(p, Scalar) and not _is_constant(p)))
 
     def format_sql(self) -> str:
         def format_operand(operand: Scalar) -> str:
-            if operand.variables:
+            if not _is_constant(operand):
                 return f"{{{self.arguments.index(operand)}}}"
             return operand.format_sql(str).replace("{", "{{").replace("}", "}}")
 
@@ -229,7 +232,7 @@ def build_window(
     )
 
 
-def build_as_of_match(left: Block, match: AsOfRequest) -> Applied:
+def build_as_of_match(left: Block, match: AsOfRequest, kind: type[AsOfMatch] = AsOfMatch) -> Applied:
     """Return the rows of `left`, with the variables `match.results`."""
     pairs, time_count = [*(match.pairs or [(TRUE, TRUE)]), *match.times], len(match.times)
     left_values: dict[Variable, Scalar] = {}
@@ -240,10 +243,11 @@ def build_as_of_match(left: Block, match: AsOfRequest) -> Applied:
         _store_value(right_values, value)
     left_count, right_count = map(_estimate_row_count, (left, match.right))
     is_replicated = right_count <= DIMENSION_ROW_COUNT and right_count * REPLICATION_SIZE_RATIO <= left_count
+    is_replicated |= kind is Threshold
     key_count = 0 if is_replicated else len(pairs) - time_count
     left_rows = _extend_rows(left, left_values, left_columns[:key_count])
     right_rows = _build_projection(match.right, right_values, right_columns[:key_count])
-    operation = AsOfMatch(
+    operation = kind(
         partition_by=left_rows.partition_by,
         left_columns=tuple(map(left_rows.get_name, left_columns)),
         right_columns=tuple(map(right_rows.get_name, right_columns)),
@@ -255,6 +259,21 @@ def build_as_of_match(left: Block, match: AsOfRequest) -> Applied:
     variables = _name_variables(match.results, left_rows.variables)
     optional = left_rows.optional.difference(right_values)
     return Applied(variables, left_rows.indicator, left_count, operation, inputs, optional=optional)
+
+
+def build_threshold(
+    left: Block, value: Scalar, operator: str, right: Block, threshold: Scalar, result: Variable
+) -> Applied:
+    """Return the rows of `left` with the `result` of `value operator threshold`. `right` has one row."""
+    is_strict, is_forward = "=" not in operator, "<" in operator
+    match = AsOfRequest(right, (), ((value, threshold),), (result,), is_strict, is_forward)
+    return build_as_of_match(left, match, Threshold)
+
+
+def build_single_row(block: Block, key: Variable, values: Mapping[Variable, Scalar]) -> Projection:
+    """Return `values` of the only row of `block`. An update that leaves them unchanged ends there."""
+    rows = _build_projection(block, {**_pass_variables([key]), **values}, [key])
+    return UniqueProjection(rows.variables, key, 1, rows.source, rows.partition_by, is_projected=True)
 
 
 def build_constant_rows(sql: str, row_count: int, variables: Sequence[Variable]) -> Applied:
@@ -330,6 +349,10 @@ def check_correlation(block: Block, values: Iterable[Scalar]) -> None:
             "this reference from a subquery to an enclosing query",
             "Refer only to the query directly around the subquery, and only in the subquery's WHERE.",
         )
+
+
+def _is_constant(value: Scalar) -> bool:
+    return not (value.variables or reads_clock(value))
 
 
 def _build_first_rows(

@@ -18,6 +18,7 @@ from crossfeed.planner.clauses.aggregate_calls import (
 from crossfeed.planner.clauses.derived import DerivedCall, build_window
 from crossfeed.planner.clauses.state import NULL_TYPE, Bound, QueryState
 from crossfeed.planner.clauses.ties import bind_tie_breaker
+from crossfeed.planner.clock_calls import reads_clock
 from crossfeed.planner.logical import Block
 from crossfeed.planner.restrictions import SUPPORTED_AGGREGATES
 from crossfeed.planner.scalar import Scalar, Variable
@@ -242,7 +243,7 @@ class WindowBinder:
         return -1 if distance is None else max(distance, -1)
 
     def _evaluate_constant(self, template: str, operand: Bound) -> int | None:
-        if operand.value.variables:
+        if operand.value.variables or reads_clock(operand.value):
             return None
         sql = self._state.bind_template(template, operand).value.format_sql(str)
         [(value,)] = self._state.sandbox.fetch_rows(f"SELECT {sql}")

@@ -62,6 +62,10 @@ class ClickHouseSource(Source[ClickHouseConfig]):
                 ),
             )
 
+    def fetch_time(self) -> float:
+        with closing(Client(self.context)) as client:
+            return float(client.fetch_table("SELECT toInt64(now())")[0][0].as_py())
+
     def profile_table(self, table: TableSchema) -> TableProfile:
         """There are no lookups, because the server cannot read a table as of an earlier poll."""
         if not table.predicate:

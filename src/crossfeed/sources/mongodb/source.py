@@ -3,6 +3,7 @@
 import functools
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
+from datetime import UTC
 from typing import Any
 
 import pyarrow as pa
@@ -81,6 +82,10 @@ class MongoSource(Source[MongoConfig]):
             database_id = f"database {client.database_name} of replica set {client.hello['setName']}"
             process_id = client.hello["topologyVersion"]["processId"]
         return SourceIdentity(frozenset([f"{database_id}, on process {process_id}"]), database_id)
+
+    def fetch_time(self) -> float:
+        with Client(self.context) as client:
+            return float(client.hello["localTime"].replace(tzinfo=UTC).timestamp())
 
     def profile_table(self, table: TableSchema) -> TableProfile:
         with Client(self.context) as client:

@@ -50,6 +50,10 @@ class MySqlSource(Source[MySqlConfig]):
             frozenset([f"database {identity.database} of {host}:{port} ({identity.server_id})"])
         )
 
+    def fetch_time(self) -> float:
+        with self._connect() as connection:
+            return float(connection.query("SELECT UNIX_TIMESTAMP()")[0][0])
+
     def profile_table(self, table: TableSchema) -> TableProfile:
         with self._connect() as connection:
             row_count, row_size = catalog.fetch_size(connection, table.name)

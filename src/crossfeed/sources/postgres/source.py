@@ -64,6 +64,10 @@ class PostgresSource(Source[PostgresConfig]):
             )
         return SourceIdentity(frozenset([f"{database_id}, started at {start_time}"]), database_id)
 
+    def fetch_time(self) -> float:
+        with self._connect() as connection:
+            return float(connection.query("SELECT extract(epoch FROM clock_timestamp())::text")[0][0])
+
     def profile_table(self, table: TableSchema) -> TableProfile:
         with self._connect() as connection:
             return profile_table(connection, table)

@@ -79,6 +79,12 @@ class ValkeySource(Source[ValkeyConfig]):
                 )
             )
 
+    def fetch_time(self) -> float | None:
+        """`TIME` would need a further permission."""
+        with connect_to_primaries(self.context) as clients:
+            microseconds = clients[0].fetch_info("server").get("server_time_usec")
+        return int(microseconds) / 1e6 if microseconds else None
+
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
         layouts = [TableLayout(self.context, self._resolve_table_name(t.name), t.columns) for t in tables]
         problems = ProblemList()
