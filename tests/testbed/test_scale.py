@@ -16,6 +16,8 @@ SCENARIO = """
 duration_seconds = 25
 start_delay_seconds = 3
 analyst_count = 20
+later_phases = [{ start_seconds = 15, mix = "refreshes", queries_per_second = 10 }]
+late_logs = [{ source = "tms", delay_seconds = 5, start_seconds = 10, end_seconds = 20 }]
 size = { orders = 20000, shipments = 6000 }
 load = { orders = 300, shipments = 100, fanout_interval_seconds = 10, rate_card_interval_seconds = 20 }
 settings.cluster = { version_interval_seconds = 0.5 }
@@ -51,7 +53,10 @@ def test_sharded_run_is_exact_through_a_rolling_restart(tmp_path):
         report, _ = processes[0].communicate(timeout=600)
         assert [process.wait(60) for process in processes] == [0, 0], report
     assert "3 samples checked; 0 violations" in report
-    assert "0 of 15 sampled answers are wrong" in report
+    assert report.count("0 of 15 sampled answers are wrong") == 2
+    assert "Load with 10 queries/s of the refreshes mix" in report
+    assert float(re.search(r"Lag of tms: .* max ([\d.]+) s", report)[1]) >= 4
+    assert re.search(r"\| erp +\| backfill +\|", report)
     assert "Failed queries: 0" in report
     assert re.search(r"\| bucket +\| 2 +\|.* PutObject", report)
     assert re.search(r"\| worker: step +\| 3 +\|.* other workers", report)
@@ -88,5 +93,5 @@ def test_outage_of_one_node_has_a_lower_limit_than_outages_that_overlap(tmp_path
             SCENARIO.replace("seconds = 6", f"seconds = {stagger_seconds}")
         )
         layout = assign_roles(read_scenario(tmp_path / "scenario.toml"), list("abcd"), 7400)
-        limits.append([fault.max_lag_seconds for fault in layout.list_faults(0)])
+        limits.append([fault.max_lag_seconds for fault in layout.list_faults(0) if not fault.delayed_source])
     assert limits == [[10, 10], [60, 60]]

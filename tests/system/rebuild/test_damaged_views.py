@@ -71,10 +71,14 @@ def test_view_that_cannot_be_loaded_is_repaired(environment, pipeline):
         [stored.set_column(stored.rows[:1], PARTITION_COLUMN, [partition])],
         [stored.set_column(stored.rows[:1], "city", invalid_text)],
     )
+    # A compaction separates the partitions, and the misplaced key then counts as never inserted.
+    findings = ["view deleted but never inserted", "invalid for its type"]
+    exit_code, output = run_verify(pipeline.config_path, "--view", "freight")
+    assert exit_code == 3 and all(finding in output for finding in [*findings, "wrong partition"]), output
     pipeline.start()
     pipeline.wait_for(lambda: "rows that it lacks" in pipeline.log_path.read_text())
     with environment.create_load():
-        repair_view(pipeline, "view deleted but never inserted", "wrong partition", "invalid for its type")
+        repair_view(pipeline, *findings, "of the relation tms_shipments")
     SampleLog(environment, pipeline).check_all()
 
 

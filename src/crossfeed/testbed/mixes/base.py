@@ -15,7 +15,6 @@ LEFT JOIN crm.tiers t ON t.customer_id = o.customer_id
 LEFT JOIN warehouse.rates r ON r.carrier_id = s.carrier_id
 """
 _DASHBOARD_QUERY_COUNT = 500
-_ORIGIN_SHARES = {"repeat": 0.5, "new literals": 0.25, "new shape": 0.125, "lookup": 0.125}
 # By the number of latest days that a query reads. None stands for all rows.
 _RANGE_SHARES = {7: 0.3, 30: 0.25, 90: 0.2, 365: 0.15, None: 0.1}
 
@@ -40,6 +39,7 @@ class QueryMix(ABC):
     """
 
     view_sql: str
+    origin_shares = {"repeat": 0.5, "new literals": 0.25, "new shape": 0.125, "lookup": 0.125}
 
     def __init__(self, size: FreightSize, seed: int) -> None:
         self._size = size
@@ -48,9 +48,9 @@ class QueryMix(ABC):
         self._dashboards = [(shape, self._fill_literals(shape, random)) for shape in shapes]
 
     def generate_query(self, random: Random) -> Query:
-        origin, (shape, query) = draw_choice(random, _ORIGIN_SHARES), random.choice(self._dashboards)
+        origin, (shape, query) = draw_choice(random, self.origin_shares), random.choice(self._dashboards)
         if origin == "new shape":
-            shape = self._generate_shape(random)
+            shape = self._generate_new_shape(random)
         elif origin == "lookup":
             latest_orders = (
                 "customer_id = {customer_id} ORDER BY created_at DESC, order_id, shipment_id LIMIT 100"
@@ -63,6 +63,9 @@ class QueryMix(ABC):
 
     @abstractmethod
     def _generate_shape(self, random: Random) -> Query: ...
+
+    def _generate_new_shape(self, random: Random) -> Query:
+        return self._generate_shape(random)
 
     def _generate_condition(self, random: Random, filters: list[str], day_count: int | None = None) -> str:
         """Return a range of time and up to two of `filters`."""

@@ -19,7 +19,6 @@ from crossfeed.testbed.runner.recorder import Task, read_positions
 from crossfeed.testbed.runner.scenario import Scenario
 
 _RECONNECT_DELAY_SECONDS = 0.05
-_QUERY_INTERVAL_SECONDS = 15.0
 _WAIT_INTERVAL_SECONDS = 1.0
 
 
@@ -82,19 +81,26 @@ class SqlClient(ABC):
 
 
 class Analyst(SqlClient):
-    """Sends queries at seeded random times, which a slow answer does not move. 300 send 20 a second.
+    """Sends queries at seeded random times, which a slow answer does not move.
 
     With `checks = "clients"`, it records each answer's rows, and the positions of the same transaction.
     """
 
     def __init__(
-        self, urls: Sequence[str], index: int, history: History, scenario: Scenario, mix: QueryMix
+        self,
+        urls: Sequence[str],
+        index: int,
+        history: History,
+        scenario: Scenario,
+        mixes: dict[str, QueryMix],
     ) -> None:
         super().__init__(urls, index, history)
-        self._mix = mix
+        self._mixes = mixes
+        self._phases, self._analyst_count = scenario.list_query_phases(), scenario.analyst_count
         self._random = random.Random(str(index) if scenario.mix == "basic" else f"{scenario.seed}/{index}")
         self._is_checked = scenario.checks == "clients"
-        self._due_time = time.monotonic() + scenario.analyst_start_seconds
+        self._start_time = time.monotonic()
+        self._due_time = self._start_time + scenario.analyst_start_seconds
         if not self._is_checked:
             self._connect_timeout_seconds = 30  # A measurement may overload the gateway.
 
@@ -103,11 +109,15 @@ class Analyst(SqlClient):
         super().run_requests(stop_event)
 
     def _get_wait_seconds(self) -> float:
-        self._due_time += self._random.expovariate(1 / _QUERY_INTERVAL_SECONDS)
+        self._due_time += self._random.expovariate(self._phases[0].queries_per_second / self._analyst_count)
+        if self._phases[1:] and self._due_time > self._start_time + self._phases[1].start_seconds:
+            del self._phases[0]
+            self._due_time = self._start_time + self._phases[0].start_seconds
+            return self._get_wait_seconds()
         return self._due_time - time.monotonic()
 
     def _send_request(self, connection: psycopg.Connection) -> None:
-        family, sql, parameters = self._mix.generate_query(self._random)
+        family, sql, parameters = self._mixes[self._phases[0].mix].generate_query(self._random)
         invoked_at, rows, positions, message = time.time(), list[TextRow](), [], None
         due_at = invoked_at - (time.monotonic() - self._due_time)
         try:
@@ -162,9 +172,10 @@ class WaitCaller(SqlClient):
 
 def create_analysts(scenario: Scenario, urls: Sequence[str], history: History) -> list[Task]:
     """Return the scenario's analysts, whose schedules count from now."""
-    mix = MIXES[scenario.mix](scenario.size, scenario.seed)
+    names = {phase.mix for phase in scenario.list_query_phases()}
+    mixes: dict[str, QueryMix] = {name: MIXES[name](scenario.size, scenario.seed) for name in names}
     indexes = range(scenario.analyst_count)
-    return [Analyst(urls, index, history, scenario, mix).run_requests for index in indexes]
+    return [Analyst(urls, index, history, scenario, mixes).run_requests for index in indexes]
 
 
 def create_wait_callers(

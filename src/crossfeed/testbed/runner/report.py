@@ -1,5 +1,6 @@
 """The figures of a run, and their text form."""
 
+import functools
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
@@ -10,11 +11,13 @@ from crossfeed.testbed.environment import FREIGHT_VIEW_NAME
 from crossfeed.testbed.freight.tables import TABLES
 from crossfeed.testbed.limits import RequestCounts
 from crossfeed.testbed.load.generator import TableLoad
+from crossfeed.testbed.oracle import SourceShard
 from crossfeed.testbed.progress import format_table
 from crossfeed.testbed.record import Commits
 from crossfeed.testbed.runner.history import History, Usage
 from crossfeed.testbed.runner.lag import (
     Latencies,
+    Observation,
     SourceLag,
     collect_observations,
     compute_lag_seconds,
@@ -36,7 +39,9 @@ class Report(msgspec.Struct, frozen=True):
     """The figures of a run. Lags are those of the view `freight`, and start after the backfill.
 
     Attributes:
-        periods: By their first second, the lag of the commits and the latency of the queries.
+        periods: By their first second, the lag of the commits and the latency of the queries. They omit
+            the commits of a source while its log is late.
+        phases: The same for each phase of the analysts, if there are several.
         changes_per_cpu_second: By role, and under `pipeline` for `MAINTENANCE_ROLES` together.
         client_errors: How often each error occurred.
     """
@@ -47,6 +52,7 @@ class Report(msgspec.Struct, frozen=True):
     load: dict[str, TableLoad]
     lag: dict[str, SourceLag]
     periods: dict[int, tuple[Latencies, Latencies]]
+    phases: dict[int, tuple[Latencies, Latencies]]
     backfill: Usage
     backfill_rows_per_second: float
     steady_state: Usage
@@ -64,16 +70,9 @@ def build_report(scenario: Scenario, history: History, all_commits: Mapping[str,
     observations = collect_observations(history.reads)[FREIGHT_VIEW_NAME]
     start_time, end_time = history.usage[0].seconds, history.usage[-1].seconds
     answers = [answer for answer in history.answers if not answer.read.error]
-    periods = {}
-    if length := scenario.report_period_seconds:
-        lags = np.concatenate(
-            [compute_lag_seconds(items, find_seen_times(items, observations), end_time) for items in commits]
-        )
-        indexes = np.maximum(0, np.concatenate([items.times for items in commits]) - start_time) // length
-        for index in np.unique(indexes):
-            latencies = [a.latency_seconds for a in answers if (a.due_at - start_time) // length == index]
-            period_lags = summarize_latencies(lags[indexes == index])
-            periods[int(index) * length] = (period_lags, summarize_latencies(latencies))
+    summarize_periods = functools.partial(_summarize_periods, history, commits, observations)
+    length = scenario.report_period_seconds
+    phase_starts = sorted({0, *(int(phase.start_seconds) for phase in scenario.list_query_phases())})
     change_counts = {TABLES[name].source: load.change_count for name, load in history.loads.items()}
     cpu_seconds = {role: sum(x) for role, x in _group_by_role(history.steady_state.cpu_seconds).items()}
     cpu_seconds["pipeline"] = sum(cpu_seconds.get(role, 0) for role in MAINTENANCE_ROLES)
@@ -86,7 +85,8 @@ def build_report(scenario: Scenario, history: History, all_commits: Mapping[str,
         ),
         load=history.loads,
         lag=compute_lags(commits, observations, end_time),
-        periods=periods,
+        periods=summarize_periods(range(0, int(end_time - start_time), length)) if length else {},
+        phases=summarize_periods(phase_starts) if scenario.later_phases else {},
         backfill=history.backfill,
         backfill_rows_per_second=sum(map(scenario.size.get_row_count, TABLES)) / history.backfill.seconds,
         steady_state=history.steady_state,
@@ -108,9 +108,35 @@ def build_report(scenario: Scenario, history: History, all_commits: Mapping[str,
     )
 
 
+def _summarize_periods(
+    history: History,
+    commits: Sequence[Commits],
+    observations: Mapping[SourceShard, Sequence[Observation]],
+    start_seconds: Sequence[int],
+) -> dict[int, tuple[Latencies, Latencies]]:
+    start_time, end_time = history.usage[0].seconds, history.usage[-1].seconds
+    lags, times = [], []
+    for items in commits:
+        is_late = np.zeros(len(items.times), np.bool_)
+        for fault in (fault for fault in history.faults if fault.delayed_source == items.source):
+            is_late |= (items.times >= fault.started_at - 1) & (items.times <= fault.ended_at)
+        lags.append(compute_lag_seconds(items, find_seen_times(items, observations), end_time)[~is_late])
+        times.append(items.times[~is_late])
+    answers = [answer for answer in history.answers if not answer.read.error]
+    all_lags, latencies = np.concatenate(lags), np.array([answer.latency_seconds for answer in answers])
+    bounds = start_time + np.array(start_seconds[1:])
+    commit_indexes = bounds.searchsorted(np.concatenate(times), "right")
+    answer_indexes = bounds.searchsorted([answer.due_at for answer in answers], "right")
+    return {
+        second: (summarize_latencies(period_lags), summarize_latencies(latencies[answer_indexes == index]))
+        for index, second in enumerate(start_seconds)
+        if len(period_lags := all_lags[commit_indexes == index])
+    }
+
+
 def format_report(report: Report) -> str:
     """Return the tables that have rows, the most frequent errors, and a summary. Times are in seconds."""
-    listers = (_list_sources, _list_egress, _list_roles, _list_periods, _list_queries)
+    listers = (_list_sources, _list_egress, _list_roles, _list_periods, _list_phases, _list_queries)
     tables = [list(list_rows(report)) for list_rows in listers]
     return "\n\n".join([*(format_table(rows) for rows in tables if rows[1:]), "\n".join(_summarize(report))])
 
@@ -181,9 +207,17 @@ def _list_roles(report: Report) -> _Rows:
 
 
 def _list_periods(report: Report) -> _Rows:
-    yield "From second", "Lag p50", *_PERCENTILE_HEADERS, "Query time p50", *_PERCENTILE_HEADERS
-    for second, (lags, latencies) in report.periods.items():
-        yield second, *_format_cells(lags), *_format_cells(latencies)
+    return _format_periods("From second", report.periods)
+
+
+def _list_phases(report: Report) -> _Rows:
+    return _format_periods("Phase from second", report.phases)
+
+
+def _format_periods(title: str, periods: Mapping[int, tuple[Latencies, Latencies]]) -> _Rows:
+    yield title, "Lag p50", *_PERCENTILE_HEADERS, "Query time p50", *_PERCENTILE_HEADERS, "Answers"
+    for second, (lags, latencies) in periods.items():
+        yield second, *_format_cells(lags), *_format_cells(latencies), latencies.count
 
 
 def _list_queries(report: Report) -> _Rows:

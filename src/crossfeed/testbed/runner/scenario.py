@@ -28,6 +28,16 @@ LAYERED_VIEWS = {
 Count = Annotated[int, msgspec.Meta(ge=1)]
 Duration = Annotated[float, msgspec.Meta(gt=0)]
 
+_QUERY_INTERVAL_SECONDS = 15.0
+
+
+class QueryPhase(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """From `start_seconds` after the start of the load, all analysts together send `queries_per_second`."""
+
+    start_seconds: float
+    mix: MixName
+    queries_per_second: Annotated[float, msgspec.Meta(gt=0)]
+
 
 class Scenario(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The data, the load, the views, the clients and the checks.
@@ -38,6 +48,7 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         view_sql: The SQL of the view `freight`. By default that of `mix`, whose columns the analysts need.
         extra_views: Further views, as SQL by name. They are checked too.
         group_name: The group of all views, whose positions must then be equal.
+        later_phases: What the analysts send after `mix`, of which each sends a query every 15 s.
         checks: `versions` checks samples and one reader's positions, and disturbs a measurement least.
             `history` reads every gateway, and adds the promises about time and recovery. `clients` also
             checks the analysts' answers, `wait_for` and the sources' traffic. See `checks/checker.py`.
@@ -62,6 +73,7 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     analyst_count: int = 0
     analyst_start_seconds: float = 0.0
     mix: MixName = "basic"
+    later_phases: list[QueryPhase] = []
     checks: Literal["versions", "history", "clients"] = "versions"
     sample_count: int = 2
     sample_interval_seconds: Duration = 60
@@ -69,6 +81,12 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     backfill_timeout_seconds: float = 3600
     catch_up_timeout_seconds: float = 300
     report_period_seconds: Count | None = None
+
+    def list_query_phases(self) -> list[QueryPhase]:
+        if not self.analyst_count:
+            return []
+        first = QueryPhase(self.analyst_start_seconds, self.mix, self.analyst_count / _QUERY_INTERVAL_SECONDS)
+        return [first, *self.later_phases]
 
     @property
     def views(self) -> dict[str, str]:

@@ -1,5 +1,6 @@
 """The member that sets the start of each phase, runs the readers, and collects the results."""
 
+import itertools
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -14,7 +15,7 @@ from crossfeed.testbed.deployments.hosts.context import HostContext, Phase, ask_
 from crossfeed.testbed.deployments.hosts.layout import SOURCE_TABLES, Member
 from crossfeed.testbed.deployments.hosts.nodes import EXIT_COUNTER_NAME, Commit
 from crossfeed.testbed.deployments.hosts.oracle import ShardedOracle
-from crossfeed.testbed.deployments.hosts.report import list_hosts, list_versions
+from crossfeed.testbed.deployments.hosts.report import list_hosts, list_versions, read_egress
 from crossfeed.testbed.deployments.hosts.results import fetch_result
 from crossfeed.testbed.deployments.hosts.time_report import Period, format_time_report
 from crossfeed.testbed.deployments.hosts.timeline import Timeline
@@ -99,9 +100,11 @@ class Director(Deployment):
         """Each host applies its own outages."""
         scenario, start_time = self._scenario, self._load_start_time
         run.history.faults = self._layout.list_faults(start_time)
-        if scenario.analyst_count and scenario.has_analyst_hosts and scenario.mix == "fair":
-            due_at = start_time + scenario.duration_seconds / 4
-            self._answer_samplers = [AnswerSampler(self.gateway_urls, run.history, scenario, due_at)]
+        if scenario.has_analyst_hosts and scenario.mix == "fair":
+            self._answer_samplers = [
+                AnswerSampler(self.gateway_urls, run.history, scenario, (start + end) / 2)
+                for start, end in self._list_query_periods().values()
+            ]
         with run_in_threads([sampler.run_requests for sampler in self._answer_samplers]):
             run.monitor_load()
 
@@ -130,6 +133,7 @@ class Director(Deployment):
         report = build_report(self._scenario, history, self._oracle.commits)
         print(format_report(report), flush=True)
         context.save_value("report", report)
+        print(f"\n{format_table(read_egress(self.gateway_urls[0]))}", flush=True)
         self._print_progress("Collecting the hosts' usage")
         usage_by_host = self._ask_hosts("usage", HostUsage)
         context.save_value("usage", usage_by_host)
@@ -150,16 +154,23 @@ class Director(Deployment):
         ]
 
     def _list_periods(self, history: History) -> dict[str, Period]:
-        scenario, start_time = self._scenario, self._load_start_time
-        analyst_seconds = (
-            scenario.analyst_start_seconds if scenario.analyst_count else scenario.duration_seconds
-        )
+        query_periods, start_time = self._list_query_periods(), self._load_start_time
+        end_time, _ = next(iter(query_periods.values()), (start_time + self._scenario.duration_seconds, 0))
         periods = {
             "Backfill": (self._backfill_start_time, history.backfilled_at),
-            "Load": (start_time, start_time + analyst_seconds),
-            "Load with analysts": (start_time + analyst_seconds, start_time + scenario.duration_seconds),
+            "Load": (start_time, end_time),
+            **query_periods,
         }
         return {title: (start, end) for title, (start, end) in periods.items() if start < end}
+
+    def _list_query_periods(self) -> dict[str, Period]:
+        phases = self._scenario.list_query_phases()
+        seconds = [*(phase.start_seconds for phase in phases), self._scenario.duration_seconds]
+        periods = itertools.pairwise(self._load_start_time + offset for offset in seconds)
+        return {
+            f"Load with {phase.queries_per_second:g} queries/s of the {phase.mix} mix": period
+            for phase, period in zip(phases, periods, strict=True)
+        }
 
     def _check_samples(self, history: History) -> Iterator[Violation]:
         """Check the sampled answers, and that nothing which the scenario plans to check is missing."""

@@ -26,7 +26,6 @@ from crossfeed.testbed.runner.history import History
 
 ResultT = TypeVar("ResultT")
 
-_SAVE_INTERVAL_SECONDS = 5.0
 _EXIT_DELAY_SECONDS = 3.0  # Lets the other hosts learn of the end before the director is gone.
 
 
@@ -74,9 +73,8 @@ def _run_analysts(context: HostContext, member: Member) -> None:
         sleep_until(start_time)
         analysts = create_analysts(layout.scenario, list_gateway_urls(layout), history)
         with run_in_threads(analysts[member.number :: len(layout.members["analysts"])]):
-            while time.time() < (end_time := start_time + layout.scenario.duration_seconds):
-                sleep_until(min(end_time, time.time() + _SAVE_INTERVAL_SECONDS))
-                context.save_value(member.name, history)
+            sleep_until(start_time + layout.scenario.duration_seconds)
+        context.save_value(member.name, history)
     context.publish_value(member, "history", history)
 
 

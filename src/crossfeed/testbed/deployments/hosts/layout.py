@@ -52,6 +52,15 @@ class Outage(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     stagger_seconds: float = 0.0
 
 
+class LateLog(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """From `start_seconds` to `end_seconds` of the load, the log of `source` is `delay_seconds` late."""
+
+    source: Literal["erp", "tms", "crm"]
+    delay_seconds: Duration
+    start_seconds: float
+    end_seconds: float
+
+
 class HostsScenario(Scenario, frozen=True, kw_only=True):
     """A scenario file. Each row of its views must derive from one order (see `shard.py`).
 
@@ -65,6 +74,7 @@ class HostsScenario(Scenario, frozen=True, kw_only=True):
     groups: list[HostGroup]
     duration_seconds: Duration
     outages: list[Outage] = []
+    late_logs: list[LateLog] = []
     mix: MixName = "fair"
     backfill_timeout_seconds: float = math.inf
     catch_up_timeout_seconds: float = 120
@@ -151,6 +161,10 @@ class Layout:
             limit = ONE_NODE_MAX_LAG_SECONDS if lost_count == 1 else MAX_LAG_SECONDS
             times = start_time + start, start_time + min(end, self.scenario.duration_seconds)
             faults.append(Fault(name, *times, limit, recovery_seconds=limit))
+        for late in self.scenario.late_logs:
+            times = start_time + late.start_seconds, start_time + late.end_seconds
+            delay = {"delayed_source": late.source, "delay_seconds": late.delay_seconds}
+            faults.append(msgspec.structs.replace(Fault(f"delay-log:{late.source}", *times), **delay))
         return faults
 
 

@@ -4,6 +4,8 @@ import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
+import psycopg
+
 from crossfeed.testbed.deployments.hosts.layout import Layout
 from crossfeed.testbed.deployments.hosts.nodes import Commit
 from crossfeed.testbed.deployments.hosts.usage import HostUsage
@@ -54,3 +56,19 @@ def list_hosts(layout: Layout, usage_by_host: Mapping[str, HostUsage]) -> Iterat
                 max(usage.connection_counts.get(name, 0) for name, usage in usages.items()),
                 ", ".join(f"{count:,.0f} {name}" for name, count in totals.most_common()),
             )
+
+
+def read_egress(gateway_url: str) -> list[Sequence[object]]:
+    """Return a table of the pipeline's own count of its egress, by source and cause."""
+    try:
+        with psycopg.connect(gateway_url, connect_timeout=30) as connection:
+            rows = connection.execute(
+                "SELECT source, cause, sum(queries), sum(source_bytes), sum(forwarded_bytes) "
+                "FROM crossfeed.egress GROUP BY 1, 2 ORDER BY 1, 2"
+            ).fetchall()
+    except psycopg.Error as error:  # The other figures of a failed run are still needed.
+        return [("Egress is unknown",), (error,)]
+    return [
+        ("Source", "Cause", "Queries", "Read (MB)", "Forwarded (MB)"),
+        *((*row[:2], f"{row[2]:,}", f"{row[3] / 10**6:,.1f}", f"{row[4] / 10**6:,.1f}") for row in rows),
+    ]

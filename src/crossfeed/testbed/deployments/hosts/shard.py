@@ -11,6 +11,7 @@ import io
 import math
 import os
 import threading
+import time
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -90,6 +91,9 @@ class SourceShardRunner:
 
         self._start_time = context.fetch_start_time("load")
         generator = LoadGenerator(dataset, scenario.load, scenario.duration_seconds)
+        for late in (late for late in scenario.late_logs if late.source == member.role):
+            self._schedule_delay(late.start_seconds, late.delay_seconds)
+            self._schedule_delay(late.end_seconds, 0)
         generator.start(self._start_time)
         [load] = generator.wait_until_finished().values()
         with Oracle(self._record, {}) as oracle:
@@ -102,6 +106,12 @@ class SourceShardRunner:
         publish(f"{member.name}/rows", self._read_rows, tuple[int, int])
         publish(f"{member.name}/checksum", self._compute_checksum, tuple[str, dict[SourceShard, int]])
         publish(f"{member.name}/view", self._encode_view, tuple[str, dict[SourceShard, int], str])
+
+    def _schedule_delay(self, load_seconds: float, delay_seconds: float) -> None:
+        wait_seconds = self._start_time + load_seconds - time.time()
+        timer = threading.Timer(wait_seconds, self._proxy.set_delay, [delay_seconds], {"log_only": True})
+        self._context.resources.callback(timer.cancel)
+        timer.start()
 
     def _start_store(self) -> str:
         """Return the URL for the load. The pipeline connects through a proxy, which enforces the limits."""
@@ -126,7 +136,7 @@ class SourceShardRunner:
         context, member = self._context, self._member
         context.resources.callback(server.discard)
         server.start()
-        proxy = Proxy(
+        self._proxy = proxy = Proxy(
             server.port, _get_bind_address(member.address), PROXY_PROTOCOLS.get(member.role, "other")
         )
         limits = DEFAULT_LIMITS | {"warehouse": WAREHOUSE_LIMITS} | self._scenario.limits
