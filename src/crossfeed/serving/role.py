@@ -180,7 +180,9 @@ def _open_store(
     )
     pool, row_bytes = ReaderPool(fork_server, settings), get_row_bytes(config, read_memory_limit(config))
     has_copies = config.save_to_bucket and node.config.metadata is not None
-    return pool, ViewStore(cache_directory, row_bytes, pool.publisher.set_roots, checkpoint_name, has_copies)
+    store = ViewStore(cache_directory, row_bytes, pool.publisher.set_roots, checkpoint_name, has_copies)
+    pool.count_row_bytes = store.buffer_pool.count_resident_bytes
+    return pool, store
 
 
 def _serve_views(

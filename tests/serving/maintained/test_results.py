@@ -152,7 +152,7 @@ def test_logged_result_pins_no_version_and_ends_with_its_log(gateway, monkeypatc
     for row_id in range(40):
         replace_row(gateway, row_id)
         if log := registry_object.change_log:
-            log.wait_for_rows(get_version(gateway).sequence)
+            log.request_rows(get_version(gateway).sequence).result()
     assert (registry_object.change_log, registry_object._stored) == (None, {})
 
 

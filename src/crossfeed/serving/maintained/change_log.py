@@ -67,7 +67,7 @@ _FactRows = tuple[Mapping[int, ColumnSegment], Indexes]
 
 
 class ChangeLog(SharedObject):
-    """The writer calls the methods, except that of waiting. A replica has only `rows`."""
+    """A replica has only `rows`."""
 
     def __init__(self, buffers: BufferGroup, version: TableVersion) -> None:
         self.rows = LoggedRows.build_empty(version.view, version.sequence)
@@ -75,7 +75,7 @@ class ChangeLog(SharedObject):
         self._previous = replace(version, results=None)
         self._dictionaries: dict[int, Dictionary] = {}
         self._executor = ThreadPoolExecutor(1, "change-log")
-        self._appends: dict[int, Future[None]] = {}
+        self._appends: dict[int, Future[LoggedRows]] = {}
         self._lock = threading.Lock()
 
     def __getstate__(self) -> dict[str, Any]:
@@ -98,12 +98,12 @@ class ChangeLog(SharedObject):
                     self._append_version, old, self._previous, changes, columns, (first_sequence, max_bytes)
                 )
 
-    def wait_for_rows(self, sequence: int) -> LoggedRows:
+    def request_rows(self, sequence: int) -> Future[LoggedRows]:
+        """Return `rows` once the version `sequence` has been appended or skipped."""
         with self._lock:
-            future = self._appends.get(sequence)
-        if future:
-            future.result()
-        return self.rows
+            if not (future := self._appends.get(sequence)):
+                (future := Future[LoggedRows]()).set_result(self.rows)
+        return future
 
     def _append_version(
         self,
@@ -112,7 +112,7 @@ class ChangeLog(SharedObject):
         changes: FactChanges | None,
         columns: Collection[InputColumn],
         limits: tuple[int, int],
-    ) -> None:
+    ) -> LoggedRows:
         rows = None
         is_consecutive = (self.rows.sequence, old.view) == (old.sequence, new.view)
         has_single_matches = not any(item.further_matches for item in (*old.dimensions, *new.dimensions))
@@ -127,6 +127,7 @@ class ChangeLog(SharedObject):
             rows, self._dictionaries = LoggedRows.build_empty(new.view, new.sequence), {}
         self.rows = rows.drop_old_segments(*limits)
         republish(self)
+        return self.rows
 
 
 class _VersionAppender:
@@ -159,8 +160,9 @@ class _VersionAppender:
                     return None
                 self._indexes = {key: i for key, i in self._indexes.items() if key.input_index != index + 1}
                 continue
+            segments = {item.number: item for item in self._new.fact.segments} if len(addresses) else {}
             for start in range(0, len(addresses), step := MAX_SEGMENT_ROW_COUNT // 2):
-                fact = self._read_fact_rows((self._new.fact.segments_by_number, addresses[start:][:step]))
+                fact = self._read_fact_rows((segments, addresses[start:][:step]))
                 parts = [
                     self._bind_rows(fact, (*new[:end], *old[end:]), is_removed)
                     for end, is_removed in ((index, True), (index + 1, False))

@@ -15,7 +15,7 @@ from crossfeed.serving.scan.evaluation import list_columns
 from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.requests import Aggregate, Value
-from crossfeed.serving.store.sharing import call_owner
+from crossfeed.serving.store.sharing import wait_for_owner
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.words import NULL_WORD
 
@@ -64,7 +64,7 @@ class LogScan:
         if not (log := version.results and version.results.change_log) or version.view != self._view:
             return None
         if (rows := log.rows).sequence < (last_sequence := max(sequence, version.sequence)):
-            rows = call_owner(log, ChangeLog.wait_for_rows, last_sequence)
+            rows = wait_for_owner(log, ChangeLog.request_rows, last_sequence)
         sequences = sequence, version.sequence
         if not rows.covers_versions(self.columns, *sequences):
             return None

@@ -8,7 +8,7 @@ import signal
 import socket
 import time
 from collections.abc import Awaitable, Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -35,6 +35,7 @@ _MAX_LOAD_BEFORE_WAITING = 2
 _RESTART_DELAY, _MAX_START_WAIT_SECONDS = 1.0, 4.0
 _MEMORY_TOLERANCE_BYTES = 4 * 2**30
 _MAX_CALL_THREAD_COUNT = 8
+_ROW_BYTES_PER_READER = 64 << 20
 _logger = logging.getLogger(__name__)
 
 
@@ -73,16 +74,19 @@ class ReaderProcess:
 class ReaderPool:
     """Must be created in the event loop.
 
-    Readers start when the others all have work, and end when idle. With `gateway.process_count`, all stay.
+    Readers start when the others all have work, and end when idle. Starting one takes about a second, so
+    their minimum number follows the size of the rows. With `gateway.process_count`, all stay.
 
     Attributes:
         handle_message: Gets those messages of a reader that are particular to the role.
+        count_row_bytes: Returns the memory of the node's rows.
         handle_exit: Is called with each reader that has ended.
     """
 
     def __init__(self, fork_server: ForkServer, settings: messages.ReaderSettings) -> None:
         self.handle_message: Callable[[ReaderProcess, Any], Awaitable[Any] | None] = lambda *_: None
         self.handle_exit: Callable[[ReaderProcess], None] = lambda _: None
+        self.count_row_bytes: Callable[[], int] = lambda: 0
         self.state = NodeState(settings.process_count)
         Publisher.active = self.publisher = Publisher(self._broadcast_update)
         self._fork_server = fork_server
@@ -110,6 +114,9 @@ class ReaderPool:
         while True:
             while len(self._readers) < self._min_count and self._start_reader():
                 pass
+            is_starting = not all(reader.has_started.is_set() for reader in self._readers.values())
+            if len(self._readers) < self._count_kept_readers() and not is_starting:
+                self._start_reader()
             if (await asyncio.wait([self._fatal_error], timeout=_CHECK_INTERVAL))[0]:
                 self._fatal_error.result()
             self._check_readers()
@@ -145,6 +152,9 @@ class ReaderPool:
                     return reader
             finally:
                 reader.load -= not is_acquired
+
+    def _count_kept_readers(self) -> int:
+        return max(self._min_count, self.count_row_bytes() // _ROW_BYTES_PER_READER)
 
     def _choose_reader(self, can_wait: bool) -> ReaderProcess | None:
         ready = min(self._list_ready_readers(), key=_get_load, default=None)
@@ -234,7 +244,7 @@ class ReaderPool:
         """An idle reader still takes memory, and time for each version."""
         reader.used_at = time.monotonic() if reader.load else reader.used_at
         is_idle = time.monotonic() - reader.used_at > _MAX_IDLE_SECONDS
-        return is_idle and len(self._list_ready_readers()) > self._min_count
+        return is_idle and len(self._list_ready_readers()) > self._count_kept_readers()
 
     def _receive_message(self, reader: ReaderProcess, message: Any) -> Awaitable[Any] | None:
         match message:
@@ -270,12 +280,16 @@ class ReaderPool:
         def send_result(result: Update | Failure) -> None:
             reader.channel.notify(messages.CallResult(call.call_id, result))
 
-        try:
-            self.publisher.send_value(
-                reader.subscription, call.function(original, *call.arguments), send_result
-            )
-        except Exception as error:
-            send_result(Failure.from_error(error))
+        def send_value(get_value: Callable[[], Any]) -> None:
+            try:
+                if isinstance(value := get_value(), Future):
+                    value.add_done_callback(lambda future: send_value(future.result))
+                else:
+                    self.publisher.send_value(reader.subscription, value, send_result)
+            except Exception as error:
+                send_result(Failure.from_error(error))
+
+        send_value(partial(call.function, original, *call.arguments))
 
 
 def _get_load(reader: ReaderProcess) -> int:

@@ -17,6 +17,7 @@ import threading
 import weakref
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Mapping
+from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any, ClassVar, NamedTuple, TypeVar
 
@@ -36,6 +37,10 @@ ResultT = TypeVar("ResultT")
 
 class SharedObject:
     """An object that keeps its identity in readers. A change of it must be followed by `republish`."""
+
+    def __getstate__(self) -> Any:
+        """Another thread may add a cached property while the attributes are being pickled."""
+        return vars(self).copy()
 
 
 class UsageCounter(SharedObject):
@@ -309,3 +314,9 @@ def call_owner(value: SharedObject, function: Callable[..., ResultT], *arguments
     if (subscriber := Subscriber.active) and (key := subscriber.find_key(value)) is not None:
         return subscriber.call_writer(key, function, arguments)
     return function(value, *arguments)
+
+
+def wait_for_owner(value: SharedObject, function: Callable[..., Future[ResultT]], *arguments: Any) -> ResultT:
+    """Like `call_owner`, and return the result of the future. No thread of the writer waits for it."""
+    result: Any = call_owner(value, function, *arguments)
+    return result.result() if isinstance(result, Future) else result
