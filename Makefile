@@ -5,22 +5,25 @@ DEMO_STAMP := .venv/.demo-installed
 
 # A test starts several server and pipeline processes, so each pytest worker gets about 3 cores.
 TEST_WORKERS ?= $(shell $(PYTHON) -c "print(max(2, $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) // 3))")
-# Without the long comparisons with DuckDB, these take about 100 CPU-seconds.
-UNIT_TESTS := tests/columnar tests/planner tests/engine tests/serving/store/test_tables.py \
-	-k 'not (random or threads or from_scratch or _exact or test_results or test_error_cells)'
+PYTEST := $(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder
 
-.PHONY: install test test-unit demo lint
+.PHONY: install compile test test-quick test-unit demo lint
 
 install: $(INSTALL_STAMP)
 
 # With PYTHONDONTWRITEBYTECODE, as in many images, each node would compile the sources: a quarter of its start.
-test: install
+compile: install
 	$(BIN)/python -m compileall -q -j 0 src
 	$(BIN)/python -m tests.compile_kernels
-	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder -ra --durations 15
 
-test-unit: install
-	$(BIN)/pytest --numprocesses auto --quiet $(UNIT_TESTS)
+test: compile
+	$(PYTEST) -ra --durations 15
+
+test-quick: compile
+	$(PYTEST) --quiet -m 'not slow'
+
+test-unit: compile
+	$(PYTEST) --quiet -m 'unit and not slow'
 
 demo: $(DEMO_STAMP)
 	$(BIN)/crossfeed demo

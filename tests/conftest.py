@@ -1,3 +1,5 @@
+import gc
+import os
 import pkgutil
 import re
 from contextlib import suppress
@@ -15,21 +17,9 @@ settings.register_profile(
 )
 settings.load_profile("crossfeed")
 
-# These have files that run for minutes, so one that started last would leave the other workers idle.
-SLOW_PATHS = [
-    "system/",
-    "serving/sql/dialect/",
-    "sources/valkey/test_session",
-    "stored_formats/",
-    "testbed/",
-    "export/",
-    "engine/tpch/",
-    "serving/scan/",
-    "serving/sharding/",
-    "sources/mongodb/",
-    "sources/valkey_groups/",
-    "cli/",
-]
+# In each process that imports NumPy, its linear algebra library would spend a CPU-second on starting threads.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
 LOGGED_ERROR_PATTERN = re.compile(r"^\S+ [\d:,]+ (?:ERROR|CRITICAL) .{0,300}", re.MULTILINE)
 REPORTED_ERROR_COUNT = 20
 
@@ -67,11 +57,16 @@ def pytest_configure(config):
             ValkeyServer.program, ValkeyServer.version = program, version
 
 
+@pytest.hookimpl(tryfirst=True)  # Before -m selects by the markers.
 def pytest_collection_modifyitems(items):
     for item in items:
         if hasattr(item, "callspec") and "seed" in item.callspec.params:
             item.callspec.params["seed"] += FIRST_SEED
-    items.sort(key=lambda item: [not item.nodeid.startswith(f"tests/{path}") for path in SLOW_PATHS])
+        if not any(map(item.get_closest_marker, ("integration", "system"))):
+            item.add_marker("unit")
+    # A slow file that started last would leave the other workers idle.
+    items.sort(key=lambda item: [not item.get_closest_marker(name) for name in ("slow", "system", "integration")])
+    gc.freeze()  # Every full garbage collection would visit the imported modules and the collected tests.
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -9,7 +9,7 @@ from crossfeed.config.sources import PostgresConfig, TableConfig
 from crossfeed.model.names import match_name
 from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.schema import TableSchema
-from crossfeed.planner.references import find_all_references, find_references
+from crossfeed.planner.references import find_references
 from crossfeed.storage.records import (
     ViewDefinition,
 )
@@ -24,12 +24,7 @@ def compute_sql_digest(config: Config, view_name: str) -> str:
 
 
 def compute_sql_digests(config: Config) -> dict[str, str]:
-    references = find_all_references(config.view_sql)
-    return {
-        name: _compute_digest(item.canonical_sql)
-        for name, item in references.items()
-        if config.views[name].served
-    }
+    return {name: compute_sql_digest(config, name) for name, view in config.views.items() if view.served}
 
 
 def compute_column_digests(

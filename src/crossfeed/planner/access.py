@@ -1,7 +1,6 @@
 """Gives each mirror of a plan its predicate, its semijoin and its first access path."""
 
 from collections.abc import Callable, Collection, Mapping
-from contextlib import closing
 
 from msgspec.structs import replace
 
@@ -11,7 +10,7 @@ from crossfeed.model.plan import Mirror, Plan, Semijoin
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX
 from crossfeed.planner.cost_model import CostModel
 from crossfeed.planner.reductions import ReductionFinder
-from crossfeed.planner.sandbox import Sandbox
+from crossfeed.planner.sandbox import get_empty_sandbox
 
 Estimates = dict[str, AccessEstimate]
 
@@ -21,10 +20,10 @@ def add_reductions(plan: Plan, estimate_table: Callable[[Mirror], AccessEstimate
 
     `estimate_table` returns the row count of a mirror's table, and its profile with the mirror's predicate.
     """
-    with closing(Sandbox()) as sandbox:
-        finder = ReductionFinder(plan, sandbox)
-        mirrors = {m.name: replace(m, predicate=finder.find_predicate(m)) for m in plan.mirrors}
-        candidates = [(m.name, semijoin) for m in plan.mirrors for semijoin in finder.find_semijoins(m)]
+    sandbox = get_empty_sandbox()
+    finder = ReductionFinder(plan, sandbox)
+    mirrors = {m.name: replace(m, predicate=finder.find_predicate(m)) for m in plan.mirrors}
+    candidates = [(m.name, semijoin) for m in plan.mirrors for semijoin in finder.find_semijoins(m)]
     estimates = {name: estimate_table(mirror) for name, mirror in mirrors.items()}
     stage_inputs = {stage.name: stage.inputs for stage in plan.stages}
     inputs = dict(stage_inputs)

@@ -2,7 +2,6 @@
 
 import itertools
 from collections.abc import Iterator, Mapping
-from contextlib import closing
 from dataclasses import dataclass
 
 import duckdb
@@ -10,7 +9,7 @@ import duckdb
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.types import quote_identifier
 from crossfeed.planner.restrictions import check_query, remove_final_order
-from crossfeed.planner.sandbox import Sandbox
+from crossfeed.planner.sandbox import Sandbox, get_empty_sandbox
 from crossfeed.planner.source_types.bare_casts import widen_float_types
 from crossfeed.planner.syntax import (
     Node,
@@ -39,18 +38,7 @@ class References:
 
 def find_references(view_name: str, view_sql: Mapping[str, str]) -> References:
     """Return the references of `view_name`. Raises `ConfigError` for a cycle or an unsupported construct."""
-    with closing(Sandbox()) as sandbox:
-        return _find_references(view_name, view_sql, sandbox)
-
-
-def find_all_references(view_sql: Mapping[str, str]) -> dict[str, References]:
-    """Like `find_references`, by view name. Opening a sandbox takes far longer than parsing a view."""
-    with closing(Sandbox()) as sandbox:
-        return {name: _find_references(name, view_sql, sandbox) for name in view_sql}
-
-
-def _find_references(view_name: str, view_sql: Mapping[str, str], sandbox: Sandbox) -> References:
-    queries = parse_views(view_name, view_sql, sandbox)
+    queries = parse_views(view_name, view_sql, get_empty_sandbox())
     lines = [
         ("" if name == view_name else f"{quote_identifier(name)}: ") + _normalize_sql(view_sql[name], query)
         for name, query in queries.items()

@@ -1,12 +1,11 @@
 """Refuses, by name, the SQL constructs that Crossfeed cannot maintain incrementally."""
 
-from contextlib import closing
 from dataclasses import dataclass, field
 from functools import cache
 
 from crossfeed.model.clock import CLOCK_FUNCTIONS
 from crossfeed.model.errors import ConfigError
-from crossfeed.planner.sandbox import Sandbox
+from crossfeed.planner.sandbox import get_empty_sandbox
 from crossfeed.planner.syntax import Node, build_refusal, iterate_children, iterate_nodes
 
 MAX_EXPANDED_NODE_COUNT = 50_000
@@ -215,15 +214,15 @@ class _FunctionCatalog:
 @cache
 def _load_function_catalog() -> _FunctionCatalog:
     catalog = _FunctionCatalog()
-    with closing(Sandbox()) as sandbox:
-        sql = "SELECT function_name, function_type, stability, macro_definition FROM duckdb_functions()"
-        for name, function_type, stability, definition in sandbox.fetch_rows(sql):
-            if function_type == "aggregate":
-                catalog.aggregates.add(name)
-            elif function_type == "macro":
-                catalog.macro_definitions.setdefault(name, []).append(definition)
-            elif stability == "VOLATILE":
-                catalog.volatile.add(name)
+    sandbox = get_empty_sandbox()
+    sql = "SELECT function_name, function_type, stability, macro_definition FROM duckdb_functions()"
+    for name, function_type, stability, definition in sandbox.fetch_rows(sql):
+        if function_type == "aggregate":
+            catalog.aggregates.add(name)
+        elif function_type == "macro":
+            catalog.macro_definitions.setdefault(name, []).append(definition)
+        elif stability == "VOLATILE":
+            catalog.volatile.add(name)
     return catalog
 
 
@@ -231,8 +230,8 @@ def _load_function_catalog() -> _FunctionCatalog:
 def _find_macro_refusal(name: str) -> str | None:
     """Return why the expansion of the built-in macro `name` is refused, or None if it is supported."""
     for definition in _load_function_catalog().macro_definitions.get(name, []):
-        with closing(Sandbox()) as sandbox:
-            expression = sandbox.parse_query(f"SELECT {definition}")["select_list"][0]
+        sandbox = get_empty_sandbox()
+        expression = sandbox.parse_query(f"SELECT {definition}")["select_list"][0]
         try:
             for node in iterate_nodes(expression):
                 if node.get("class") == "COLUMN_REF":

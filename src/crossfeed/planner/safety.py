@@ -10,14 +10,13 @@ import itertools
 import math
 import re
 from collections.abc import Sequence
-from contextlib import closing
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.plan import Binding, Expression, InputColumn, Plan
 from crossfeed.model.schema import Column
 from crossfeed.model.sql_functions import get_function_traits
 from crossfeed.model.types import get_carried_type
-from crossfeed.planner.sandbox import Sandbox, build_empty_query
+from crossfeed.planner.sandbox import Sandbox, build_empty_query, get_empty_sandbox
 from crossfeed.planner.syntax import Node, iterate_children, iterate_nodes
 
 _UNBOUNDED = "'inf'::DOUBLE"
@@ -43,14 +42,14 @@ def build_binding(plan: Plan, fact_input_count: int) -> Binding:
         for index, name in enumerate(view.inputs)
         for column in plan.get_columns(name)
     }
-    with closing(Sandbox()) as sandbox:
-        analysis = _Analysis(types, sandbox)
-        try:
-            for expression in expressions:
-                if any(argument.input_index >= fact_input_count for argument in expression.arguments):
-                    analysis.add_expression(expression)
-        except (_UnknownOperatorError, ConfigError, RecursionError):
-            return Binding(fact_input_count)
+    sandbox = get_empty_sandbox()
+    analysis = _Analysis(types, sandbox)
+    try:
+        for expression in expressions:
+            if any(argument.input_index >= fact_input_count for argument in expression.arguments):
+                analysis.add_expression(expression)
+    except (_UnknownOperatorError, ConfigError, RecursionError):
+        return Binding(fact_input_count)
     return Binding(fact_input_count, tuple(analysis.terms), " AND ".join(analysis.conditions) or "true")
 
 

@@ -1,6 +1,7 @@
 """An empty DuckDB database that parses, prints and binds SQL. It never runs a view's query."""
 
 import json
+import threading
 from collections.abc import Sequence
 from functools import cached_property
 from typing import Any
@@ -18,6 +19,7 @@ CLOCK_CALL = f"{CLOCK_FUNCTION}()"
 """Stands for the current time until the rule `join_clock`. In the sandbox, its evaluation fails."""
 
 _RESERVED_CATALOGS = {"main", "memory", "system", "temp", "pg_catalog", "information_schema"}
+_thread_state = threading.local()
 
 
 class Sandbox:
@@ -104,6 +106,14 @@ class Sandbox:
         return None if details else normalize_type(type_id)
 
 
+def get_empty_sandbox() -> Sandbox:
+    """Return this thread's sandbox for callers that create no table. Opening one takes about 30 ms."""
+    if not hasattr(_thread_state, "sandbox"):
+        _thread_state.sandbox = Sandbox()
+    sandbox: Sandbox = _thread_state.sandbox
+    return sandbox
+
+
 def get_catalog_name(source_name: str) -> str:
     """Return the name of the DuckDB catalog that stands for a source."""
     return f"{source_name}_source" if source_name.lower() in _RESERVED_CATALOGS else source_name
@@ -116,5 +126,7 @@ def build_empty_query(columns: Sequence[Column]) -> str:
 
 
 def _convert_error(error: duckdb.Error) -> ConfigError:
+    if isinstance(error, duckdb.FatalException | duckdb.InternalException):
+        vars(_thread_state).clear()  # Such an error can invalidate the database.
     # The excerpt after "LINE" quotes the rewritten query, not the user's text.
     return ConfigError(str(error).split("\n\nLINE ")[0].strip())

@@ -13,7 +13,7 @@ factors may overflow: the join can drop it, or multiply it by zero or NULL.
 import math
 import re
 from collections.abc import Mapping, Sequence
-from contextlib import closing, suppress
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -26,7 +26,7 @@ from crossfeed.model.types import get_carried_type
 from crossfeed.planner.clauses.state import transform_expression
 from crossfeed.planner.dimensions import estimate_row_count, is_key, rearrange_inputs
 from crossfeed.planner.emit import make_unique_name
-from crossfeed.planner.sandbox import Sandbox
+from crossfeed.planner.sandbox import Sandbox, get_empty_sandbox
 from crossfeed.planner.stability import ExpressionAnalyzer, list_operands
 from crossfeed.planner.syntax import Node, build_column_reference
 
@@ -62,7 +62,8 @@ def aggregate_below_dimensions(plan: Plan, row_counts: Mapping[str, int]) -> Pla
         match readers:
             case [Aggregate(inputs=[_], defers_errors=False) as aggregate] if stage.is_streamed:
                 if dimensions := _choose_dimensions(plan, stage, aggregate, row_counts):
-                    with closing(Sandbox()) as sandbox, suppress(_NotDistributiveError):
+                    with suppress(_NotDistributiveError):
+                        sandbox = get_empty_sandbox()
                         plan = _AggregateSplitter(plan, stage, aggregate, dimensions, sandbox).build_plan()
     return plan
 

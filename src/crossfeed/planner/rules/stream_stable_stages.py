@@ -1,22 +1,19 @@
 """Stores nothing that a delete can compute again: no lineage, and no input of an aggregate."""
 
 from collections.abc import Mapping
-from contextlib import closing
 
 from msgspec.structs import replace
 
 from crossfeed.model.operations import Aggregate
 from crossfeed.model.plan import Plan, Stage
-from crossfeed.planner.sandbox import Sandbox
+from crossfeed.planner.sandbox import Sandbox, get_empty_sandbox
 from crossfeed.planner.stability import ExpressionAnalyzer
 
 
 def stream_stable_stages(plan: Plan, row_counts: Mapping[str, int]) -> Plan:
-    with closing(Sandbox()) as sandbox:
-        stages = (
-            _mark_stage(plan, item, sandbox) if isinstance(item, Stage) else item for item in plan.stages
-        )
-        return replace(plan, stages=tuple(stages))
+    sandbox = get_empty_sandbox()
+    stages = (_mark_stage(plan, item, sandbox) if isinstance(item, Stage) else item for item in plan.stages)
+    return replace(plan, stages=tuple(stages))
 
 
 def _mark_stage(plan: Plan, stage: Stage, sandbox: Sandbox) -> Stage:
