@@ -65,7 +65,9 @@ def pytest_collection_modifyitems(items):
         if not any(map(item.get_closest_marker, ("integration", "system"))):
             item.add_marker("unit")
     # A slow file that started last would leave the other workers idle.
-    items.sort(key=lambda item: [not item.get_closest_marker(name) for name in ("slow", "system", "integration")])
+    items.sort(
+        key=lambda item: [not item.get_closest_marker(name) for name in ("slow", "system", "integration")]
+    )
     gc.freeze()  # Every full garbage collection would visit the imported modules and the collected tests.
 
 

@@ -13,6 +13,8 @@ from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import CATALOG_KEY, Catalog, read_catalog
 from tests.cli.support import write_config
 
+pytestmark = pytest.mark.integration
+
 CONFIG = """
 [storage]
 url = "s3://bucket/data"

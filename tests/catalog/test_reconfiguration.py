@@ -14,6 +14,8 @@ from crossfeed.storage.records import ShardId
 from tests.cli.support import execute_sql, write_config
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = pytest.mark.system
+
 SQL = "SELECT id, amount FROM east.orders"
 
 

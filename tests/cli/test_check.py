@@ -1,6 +1,7 @@
 import re
 
 import psycopg
+import pytest
 
 from crossfeed.testbed.servers import EtcdCluster, MinioServer, PostgresServer
 from crossfeed.testbed.servers.ports import PortReservation
@@ -12,6 +13,8 @@ from tests.cli.support import (
     write_config,
 )
 from tests.system.rebuild.support import ObservedPipeline
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 ORDERS_VIEW = {"totals": "SELECT id, amount FROM erp.orders"}
 

@@ -3,12 +3,16 @@
 import shutil
 from contextlib import suppress
 
+import pytest
+
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.records import read_view_snapshot
 from crossfeed.testbed.pipeline import Pipeline
 from tests.cli.support import execute_sql, fetch_view_rows, write_config
 from tests.waiting import wait_until
+
+pytestmark = pytest.mark.system
 
 
 def test_stopped_pipeline_leaves_no_commit_in_the_log(tmp_path, create_database):

@@ -23,6 +23,8 @@ from tests.cli.support import (
 )
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 VIEWS = {"east_orders": "SELECT * FROM east.orders", "west_orders": "SELECT * FROM west.orders"}
 
 

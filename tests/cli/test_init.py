@@ -19,6 +19,8 @@ from crossfeed.testbed.servers import MongoServer, ValkeyServer
 from tests.cli.support import execute_sql, fetch_view_rows, run_command
 from tests.sources.clickhouse.database import Database
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 
 def fill_mongodb(url):
     sent_at = datetime.datetime(2026, 1, 2)

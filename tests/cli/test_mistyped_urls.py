@@ -18,6 +18,8 @@ from crossfeed.testbed.servers.ports import PortReservation
 from tests.pausing import pause_processes
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = pytest.mark.system
+
 CONFIG = """
 [storage]
 url = "./data"

@@ -13,6 +13,8 @@ from tests.cli.support import execute_sql, list_replication_objects, run_command
 from tests.sources.postgres.database import Database, create_standby
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 
 def test_first_shard_is_released_by_a_reload_and_cannot_be_removed_while_stopped(tmp_path, create_database):
     def write_shards(shard_urls):

@@ -10,6 +10,8 @@ from crossfeed.testbed.servers import PostgresServer, ValkeyServer
 from tests.cli.support import execute_sql, list_replication_objects, run_command, write_config
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 WARNING = "may still hold this pipeline's replication slot"
 
 

@@ -11,6 +11,8 @@ from crossfeed.testbed.pipeline import Pipeline
 from tests.cli.support import execute_sql, fetch_view_rows, run_command, write_config
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 VIEWS = {"ids": "SELECT id FROM erp.orders"}
 STATE_QUERY = "SELECT version, generation FROM crossfeed.positions"
 

@@ -8,6 +8,8 @@ from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.servers.ports import PortReservation
 from tests.cli.support import execute_sql, list_replication_objects, run_command, write_config
 
+pytestmark = pytest.mark.system
+
 VALID_VIEW = {"valid": "SELECT id FROM erp.orders"}
 
 

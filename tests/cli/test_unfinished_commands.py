@@ -17,6 +17,8 @@ from tests.cli.support import (
 )
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 
 def test_waiting_request_does_not_renumber_the_shards(tmp_path, create_database):
     def write_shards(shard_urls):

@@ -2,7 +2,11 @@ import re
 import subprocess
 import sys
 
+import pytest
+
 from tests.docs.manual import ROOT
+
+pytestmark = pytest.mark.system
 
 
 def test_version_is_the_newest_release_in_the_changelog():

@@ -1,6 +1,10 @@
+import pytest
+
 from crossfeed.testbed.pipeline import Pipeline
 from tests.cli.support import write_config
 from tests.waiting import wait_until
+
+pytestmark = pytest.mark.system
 
 
 def test_nodes_import_no_module_from_the_working_directory(tmp_path, create_database, monkeypatch):

@@ -1,5 +1,7 @@
 """A request whose write takes effect without a reply."""
 
+import pytest
+
 from crossfeed.cluster.configuration.apply import record_refusal
 from crossfeed.config.definitions import extract_definitions
 from crossfeed.config.loader import load_config
@@ -12,6 +14,8 @@ from crossfeed.storage.definition_records import (
 )
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from tests.cli.support import write_config
+
+pytestmark = pytest.mark.integration
 
 
 class LostReplyStore(SqliteMetadataStore):

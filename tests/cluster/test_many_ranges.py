@@ -1,6 +1,10 @@
 """Enough ranges to form groups, whose first members forward the steps and relay the rows."""
 
+import pytest
+
 from tests.cli.support import execute_sql
+
+pytestmark = pytest.mark.integration
 
 SQL = "SELECT a.id, b.id AS next_id FROM {0}items a JOIN {0}items b ON b.previous_id = a.id"
 

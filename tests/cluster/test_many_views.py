@@ -3,6 +3,7 @@
 import secrets
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from crossfeed.storage.etcd import EtcdMetadataStore
@@ -10,6 +11,8 @@ from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import CATALOG_KEY, Catalog, get_view_key, read_view_snapshot
 from crossfeed.testbed.proxy import Proxy
 from tests.cli.support import execute_sql
+
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 MAX_REQUEST_SIZE = 3 << 19
 COLUMN_NAMES = [f"measurement_of_the_consignment_at_the_terminal_{index:03d}" for index in range(100)]

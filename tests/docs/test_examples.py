@@ -15,6 +15,8 @@ from crossfeed.testbed.pipeline import Pipeline
 from tests.docs.manual import PAGES, ROOT, list_blocks
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 # The SQL on a source's page is that store's own.
 SQL_BLOCKS = list_blocks("sql", [page for page in PAGES if page.parent.name != "sources"])
 SOURCE_TABLE_PATTERN = re.compile(r"(FROM|JOIN) (erp|tms|crm|warehouse)\.")

@@ -3,8 +3,12 @@
 import subprocess
 import sys
 
+import pytest
+
 from crossfeed.testbed.servers.ports import PortReservation
 from tests.docs.manual import BLOCK_PATTERN, ROOT
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 
 def strip_lines(text):

@@ -20,6 +20,8 @@ from tests.engine.operators.test_operators import SEED_COUNT, check_through_faul
 from tests.engine.random_view import RandomView
 from tests.planner.catalog import build_table, plan_sql
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture(params=["stable", "lineage"])
 def stability(request, monkeypatch):

@@ -13,6 +13,8 @@ from tests.engine.random_view import RandomView
 from tests.engine.restartable_cluster import RestartableCluster
 from tests.engine.test_hazards import View, delete, upsert
 
+pytestmark = pytest.mark.slow
+
 
 def change_function(monkeypatch, old_sql, new_sql):
     def run_changed_query(self, expressions, *arguments):

@@ -23,6 +23,8 @@ from tests.engine.random_view import RandomView
 from tests.engine.restartable_cluster import RestartableCluster
 from tests.planner.catalog import build_table, plan_sql
 
+pytestmark = pytest.mark.slow
+
 TABLES = [
     msgspec.structs.replace(
         build_table(f"db.{name}", "id BIGINT; ref BIGINT; x BIGINT; y BIGINT", row_count),

@@ -16,6 +16,8 @@ from tests.engine.random_tables import RandomTable
 from tests.engine.reference import ReferenceDatabase
 from tests.planner.catalog import plan_sql
 
+pytestmark = pytest.mark.slow
+
 
 class RandomGroup:
     def __init__(self, random, kinds, hot_key_row_counts):

@@ -17,6 +17,8 @@ from tests.engine.reference import ReferenceDatabase
 from tests.engine.restartable_cluster import RestartableCluster
 from tests.planner.catalog import build_table, plan_sql
 
+pytestmark = pytest.mark.slow
+
 TABLES = (
     build_table("db.orders", "id BIGINT; carrier_id BIGINT; amount DECIMAL(12,2)", 10**8),
     replace(

@@ -6,6 +6,8 @@ import pytest
 
 from tests.engine.random_view import RandomView
 
+pytestmark = pytest.mark.slow
+
 STEP_COUNT = 6
 
 

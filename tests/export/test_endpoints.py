@@ -15,6 +15,8 @@ from crossfeed.storage.s3 import S3ObjectStore
 from tests.export.views import RandomView
 from tests.waiting import wait_until
 
+pytestmark = pytest.mark.integration
+
 MAX_INLINE_SIZE = 256 << 10
 
 

@@ -19,6 +19,8 @@ from crossfeed.model.errors import ConfigError, TransientError
 from tests.export.readers import count_text_rows, read_with_deltalake
 from tests.export.views import RandomView
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize("export", ["directory", "s3"], indirect=True)
 @pytest.mark.parametrize("prefix", ["part", "deletion_vector"])

@@ -15,6 +15,8 @@ from crossfeed.testbed.record import parse_position
 from tests.export.readers import READERS, count_text_rows, open_table
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 TIERS_SQL = "SELECT o.status, t.tier{} FROM crm.tiers t JOIN erp.orders o USING (customer_id)"
 EXPORT_SECTIONS = """
 [views.freight.export]

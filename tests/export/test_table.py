@@ -11,6 +11,8 @@ from crossfeed.export.exporter import TableExporter
 from tests.export.readers import READERS, count_text_rows, open_table, read_history, read_with_deltalake
 from tests.export.views import RandomView
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 def get_size(export, pattern="**/*.*"):
     return sum(path.stat().st_size for path in Path(export.url).glob(pattern))

@@ -13,6 +13,8 @@ from crossfeed.testbed.servers.process import GuardedProcess
 from tests.export.readers import count_text_rows, read_history, read_with_deltalake
 from tests.system.rebuild.support import Shop, drop_slot
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 # Without a pin, the view's dead objects would be collected within one interval.
 EXPORT_SECTION = '[views.totals.export]\nurl = "totals"\ninterval_seconds = 12\n'
 OUTAGE_SECONDS = 15

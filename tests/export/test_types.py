@@ -20,6 +20,8 @@ from tests.export.readers import (
 )
 from tests.export.views import CommittedView
 
+pytestmark = pytest.mark.integration
+
 # A value in a view, and the type that a reader gets.
 VALUES = {
     "true": "BOOLEAN",

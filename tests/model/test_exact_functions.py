@@ -11,6 +11,8 @@ import pytest
 from crossfeed.model.exact import register_exact_functions
 from crossfeed.testbed.servers import PostgresServer
 
+pytestmark = pytest.mark.integration
+
 EDGE_NUMBERS = [
     "NaN",
     "Infinity",

@@ -7,6 +7,7 @@ import sys
 from contextlib import ExitStack, suppress
 
 import psutil
+import pytest
 from playwright.sync_api import expect
 
 from crossfeed.testbed.faults.hosts import CrossfeedNode
@@ -15,6 +16,8 @@ from crossfeed.testbed.servers.process import GuardedProcess
 from tests.cli.support import execute_sql, write_config
 from tests.pausing import pause_processes
 from tests.waiting import wait_until
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 HEALTHY_SUMMARY = "All views are within 60 s"
 

@@ -18,6 +18,8 @@ from tests.cli.support import execute_sql, fetch_view_rows, run_command, write_c
 from tests.system.rebuild.support import ObservedPipeline
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 DEFAULT_PORT = 9433
 
 SETTINGS = '[storage]\nurl = "./data"\n[monitoring]\nlisten = "127.0.0.1:0"\nlog_format = "json"'

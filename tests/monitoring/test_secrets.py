@@ -6,6 +6,7 @@ from urllib.parse import quote
 
 import pyarrow as pa
 import pymongo
+import pytest
 import urllib3
 import valkey
 from deltalake import write_deltalake
@@ -16,6 +17,8 @@ from crossfeed.testbed.servers import MinioServer, MongoServer, PostgresServer, 
 from tests.cli.support import execute_sql, run_command
 from tests.sources.clickhouse.database import Database
 from tests.waiting import wait_until
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 PASSWORD = "hunter2@/x"
 RIGHT_PASSWORDS = {"PASSWORD": PASSWORD, "CLICKHOUSE_PASSWORD": "testbed/secret"}

@@ -11,6 +11,8 @@ from crossfeed.monitoring.tables import build_tables
 from crossfeed.serving.store.build_reports import build_served_report
 from crossfeed.serving.store.view_state import ViewState
 
+pytestmark = pytest.mark.integration
+
 COMMITTED = BuildStatus("ids", 1, 7, "fresh", None, None, (ShardPosition("erp", 0, 1, "0/7", 1, "fresh", 1),))
 
 

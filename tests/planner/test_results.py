@@ -12,6 +12,8 @@ from tests.engine.local_cluster import LocalCluster
 from tests.engine.reference import ReferenceDatabase
 from tests.planner.catalog import build_table, plan_sql
 
+pytestmark = pytest.mark.slow
+
 TABLE_VALUES = {
     build_table(
         "db.a",

@@ -24,6 +24,8 @@ from tests.serving.gateway import ENDLESS_SQL, FREIGHT_SQL, fetch_count, load_vi
 from tests.serving.shards import ShardedGateway
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 USERS = {"mo": {"password": "first"}, "intern": {"password": "other", "views": []}}
 
 

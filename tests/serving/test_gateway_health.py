@@ -5,6 +5,8 @@ import os
 import signal
 from contextlib import suppress
 
+import pytest
+
 from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.addresses import Address
@@ -16,6 +18,8 @@ from crossfeed.storage.serving_records import DIRECTORY_KEY, QueryNodeEntry, Que
 from tests.serving.gateway import store_record
 from tests.serving.sharding.test_mixed_gateways import CountingStore
 from tests.waiting import wait_until
+
+pytestmark = pytest.mark.integration
 
 
 def test_view_is_stale_while_no_listed_node_of_a_shard_replies(gateway, tmp_path, monkeypatch):

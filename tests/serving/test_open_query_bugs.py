@@ -11,6 +11,8 @@ from crossfeed.serving.watchdog import MemoryGrowthLimit
 from tests.serving.gateway import ENDLESS_ROWS, Gateway
 from tests.serving.shards import ShardedGateway
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="DuckDB does not count one value")
 @pytest.mark.parametrize(

@@ -28,6 +28,8 @@ from crossfeed.storage.records import (
 from crossfeed.storage.serving_records import DIRECTORY_KEY, ServingDirectory
 from tests.serving.gateway import store_record
 
+pytestmark = pytest.mark.integration
+
 
 def store_pipeline(metadata, pipeline_id):
     store_record(metadata, PIPELINE_KEY, PipelineRecord(FORMAT_VERSION, pipeline_id, "", []))

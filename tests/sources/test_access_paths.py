@@ -8,6 +8,8 @@ from crossfeed.model.predicates import Comparison
 from tests.sources.conformance import COUNTER_KEY, KEY_COUNT, CheckedReplica, get_state
 from tests.sources.predicates import with_predicate
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 CLAUSES = [
     (Comparison("amount", ">=", ("1",)), Comparison("note", "IS NULL")),
     (Comparison("note", "NOT IN", ("é 東京",)), Comparison("id", "IN", ("0",), modulus=4)),

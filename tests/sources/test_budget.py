@@ -15,6 +15,8 @@ from crossfeed.testbed.proxy import Proxy
 from tests.sources.conformance import CheckedReplica, Writer, get_state
 from tests.sources.stores import start_store
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 PROTOCOLS = {
     "mongodb": "mongodb",
     "valkey": "other",

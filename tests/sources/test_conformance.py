@@ -11,6 +11,8 @@ from crossfeed.sources.comparison import RowComparison
 from crossfeed.sources.diff import collect_rows, diff_table
 from tests.sources.conformance import COUNTER_KEY, CheckedReplica
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 @pytest.fixture
 def replica(store, writer):

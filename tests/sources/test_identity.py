@@ -7,6 +7,8 @@ from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError
 from tests.sources.stores import STORES, start_store
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 def describe_shards(source, urls):
     section = source.context.config.model_copy(update={"urls": urls})

@@ -2,6 +2,7 @@
 
 import pyarrow as pa
 import pymongo
+import pytest
 
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.testbed.clickhouse import ClickHouseServer
@@ -11,6 +12,8 @@ from tests.sources.delta.lake import Lake
 from tests.sources.mongodb import helpers as mongodb
 from tests.sources.replica import Replica
 from tests.sources.valkey import support as valkey
+
+pytestmark = pytest.mark.integration
 
 VALUE = "x" * 2**20
 ROW_COUNT = 150

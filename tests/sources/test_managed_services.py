@@ -19,6 +19,8 @@ from crossfeed.testbed.servers import PostgresServer
 from tests.sources.postgres.database import Database, create_postgres_source
 from tests.sources.valkey import support as valkey
 
+pytestmark = pytest.mark.integration
+
 
 def test_head_is_reached_although_the_server_returns_a_later_lsn(tmp_path):
     with PostgresServer(tmp_path) as server, Database(server.url) as database:

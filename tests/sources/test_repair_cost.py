@@ -5,6 +5,8 @@ import pytest
 from tests.sources.conformance import CheckedReplica, Writer
 from tests.sources.stores import start_store
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.xfail(strict=True, reason="these stores compute no checksums")
 @pytest.mark.parametrize("store_type", ["valkey", "delta"])

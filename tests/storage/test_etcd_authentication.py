@@ -13,6 +13,8 @@ from crossfeed.testbed.servers.etcd import EtcdMember
 from tests.cli.support import write_config
 from tests.waiting import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 class TlsEtcdMember(EtcdMember):
     def _probe_readiness(self):

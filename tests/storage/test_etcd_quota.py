@@ -10,6 +10,8 @@ from crossfeed.model.errors import TransientError
 from crossfeed.storage.etcd import EtcdMetadataStore
 from crossfeed.testbed.servers import EtcdCluster
 
+pytestmark = pytest.mark.integration
+
 
 def test_denied_compaction_and_the_full_store_name_their_remedies(
     tmp_path, monkeypatch, caplog, long_etcd_timeout

@@ -13,6 +13,8 @@ from crossfeed.storage.layers import LayerFold, LayerWriter, Piece, PieceKind
 from crossfeed.storage.manifest import Manifest, ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError
 
+pytestmark = pytest.mark.slow
+
 SCHEMA = pa.schema(
     [
         ("partition", pa.uint16()),

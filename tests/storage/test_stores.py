@@ -30,6 +30,8 @@ from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import EtcdCluster, MinioServer
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 @pytest.fixture(scope="module")
 def minio(tmp_path_factory):

@@ -29,6 +29,8 @@ from crossfeed.storage.two_phase_store import TwoPhaseMetadataStore
 from tests.storage.test_marker import load_storage_config
 from tests.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 KEY = "views/builds/1"
 
 

@@ -9,6 +9,8 @@ from tests.stored_formats.archive_format_2 import STATES as FORMAT_2_STATES
 from tests.stored_formats.archive_states import STATES as FORMAT_1_STATES
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 ARCHIVE_NAMES = [
     "format-1",
     "format-2",

@@ -2,12 +2,16 @@
 
 from decimal import Decimal
 
+import pytest
+
 from crossfeed.testbed.clickhouse import ClickHouseServer
 from crossfeed.testbed.servers import PostgresServer
 from tests.sources.clickhouse.database import Database
 from tests.stored_formats.archive import extract_archive
 from tests.stored_formats.archive_damaged import VIEWS, create_revenue_pipeline
 from tests.system.rebuild.support import Shop
+
+pytestmark = pytest.mark.integration
 
 
 def test_wrong_joins_heal_and_lost_rows_are_repaired(tmp_path):

@@ -2,10 +2,14 @@
 
 import re
 
+import pytest
+
 from crossfeed.testbed.servers import PostgresServer
 from tests.stored_formats.archive import extract_archive
 from tests.stored_formats.archive_postgres import VIEWS
 from tests.system.rebuild.support import Shop
+
+pytestmark = pytest.mark.integration
 
 BITMAP_PATTERN = re.compile(r"get_bit\(decode\('(\w+)'")
 

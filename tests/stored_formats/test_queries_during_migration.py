@@ -18,6 +18,8 @@ from crossfeed.testbed.servers.process import GuardedProcess
 from tests.stored_formats.archive import append_rows, compute_views, extract_archive, read_tables
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 POSITIONS_SQL = "SELECT position::int FROM crossfeed.positions WHERE view_name = %s ORDER BY source"
 
 

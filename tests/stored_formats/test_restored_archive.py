@@ -10,6 +10,8 @@ from crossfeed.storage.pipeline_storage import open_storage
 from tests.stored_formats.archive import append_rows, extract_archive, read_tables, wait_until_exact
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 
 @pytest.mark.parametrize(
     ("name", "is_reloaded"), [("format-1", True), ("format-2", True), ("format-1", False)]

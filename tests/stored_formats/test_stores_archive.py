@@ -1,7 +1,11 @@
 """The positions and connector states that format 2 stored for PostgreSQL, MongoDB and Valkey."""
 
+import pytest
+
 from tests.stored_formats.archive import extract_archive
 from tests.stored_formats.archive_format_2 import start_stores
+
+pytestmark = pytest.mark.integration
 
 
 def test_logs_resume_where_the_archive_stopped(tmp_path):

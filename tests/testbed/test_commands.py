@@ -12,6 +12,8 @@ import pytest
 
 from crossfeed.testbed.servers.process import is_process_alive
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 SMALL_OPTIONS = ["--orders=3000", "--shipments=1000", "--order-rate=300", "--shipment-rate=100"]
 
 

@@ -14,6 +14,8 @@ from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.limits import WAREHOUSE_LIMITS, QueryLimits
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture(scope="module")
 def environment(tmp_path_factory):

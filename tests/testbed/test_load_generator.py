@@ -19,6 +19,8 @@ from crossfeed.testbed.record import parse_position
 from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.stores.postgres import WalCommitReader
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 RATES = LoadRates(orders=1500, shipments=500, tiers=200, rates=10, fanout_interval_seconds=2)
 DURATION_SECONDS = 3
 SHARD_COUNT = 2

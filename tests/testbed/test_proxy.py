@@ -14,6 +14,8 @@ from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import MongoServer, PostgresServer, ValkeyServer
 from crossfeed.testbed.servers.ports import PortReservation
 
+pytestmark = pytest.mark.integration
+
 TIMEOUT_SECONDS = 60
 SILENCE_SECONDS = 0.3
 INDEFINITE_DELAY_SECONDS = 3600

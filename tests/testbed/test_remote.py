@@ -14,6 +14,8 @@ from crossfeed.testbed.environment import FREIGHT_VIEW_NAME
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.servers.ports import PortReservation
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 COMMAND = [sys.executable, "-m", "crossfeed.testbed.remote"]
 
 

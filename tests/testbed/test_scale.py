@@ -12,6 +12,8 @@ import pytest
 from crossfeed.model.errors import ConfigError
 from crossfeed.testbed.deployments.hosts.layout import assign_roles, read_scenario
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 SCENARIO = """
 duration_seconds = 25
 start_delay_seconds = 3

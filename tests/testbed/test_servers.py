@@ -27,6 +27,8 @@ from crossfeed.testbed.servers import (
 )
 from crossfeed.testbed.servers.process import is_process_alive
 
+pytestmark = pytest.mark.integration
+
 
 def assert_listens_on_loopback_only(server):
     connections = psutil.Process(server.pid).net_connections()

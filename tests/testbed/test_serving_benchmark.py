@@ -4,6 +4,8 @@ from pathlib import Path
 
 import pytest
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 SCRIPT_PATH = Path(__file__).parents[2] / "benchmarks" / "serving.py"
 
 

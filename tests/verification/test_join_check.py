@@ -11,6 +11,8 @@ from crossfeed.storage.records import ViewDefinition
 from crossfeed.verification.database import open_scratch_database
 from crossfeed.verification.join_check import compare_with_join
 
+pytestmark = pytest.mark.slow
+
 COLUMNS = (Column("id", "BIGINT"), Column("name", "VARCHAR"), Column("tags", "INTEGER[]"))
 ROWS = {
     "orders": [(1, "a", "[1]"), (2, "a", "[]")],

@@ -20,6 +20,8 @@ from tests.cli.support import write_config
 from tests.system.rebuild.support import ObservedPipeline
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 # Each time is the one that the limiter has scheduled, so a loaded machine cannot move two together.
 PROGRAM = """
 import sys

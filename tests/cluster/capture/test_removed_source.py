@@ -4,11 +4,14 @@ import os
 import signal
 
 import psycopg
+import pytest
 
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.records import CaptureRecord
 from tests.cli.support import list_replication_objects
 from tests.waiting import wait_until
+
+pytestmark = pytest.mark.system
 
 VIEWS = {"ids": "SELECT id FROM east.orders"}
 

@@ -3,11 +3,15 @@
 import os
 import signal
 
+import pytest
+
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.records import CaptureRecord, ShardId
 from crossfeed.testbed.servers import PostgresServer
 from tests.cli.support import execute_sql, list_replication_objects
 from tests.waiting import wait_until
+
+pytestmark = pytest.mark.integration
 
 VIEWS = {"ids": "SELECT id FROM east.orders"}
 

@@ -15,6 +15,8 @@ from crossfeed.testbed.proxy import Proxy
 from tests.cli.support import execute_sql
 from tests.waiting import wait_until
 
+pytestmark = pytest.mark.integration
+
 VIEWS = {"ids": "SELECT id FROM east.orders"}
 LEASE_KEY = "leases/captures/east/0"
 

@@ -1,8 +1,12 @@
 """The definitions of a cluster's views change only by `crossfeed apply` or SIGHUP."""
 
+import pytest
+
 from crossfeed.testbed.pipeline import Pipeline
 from tests.cli.support import execute_sql, fetch_view_rows, run_command, write_config
 from tests.waiting import wait_until
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 OLD_VIEWS = {"amounts": "SELECT id, amount FROM east.orders"}
 NEW_VIEWS = {

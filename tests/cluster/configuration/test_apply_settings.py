@@ -20,6 +20,8 @@ from tests.cli.support import execute_sql, run_command, write_config
 from tests.system.rebuild.support import ObservedPipeline
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 VIEWS = {"ids": "SELECT id FROM east.orders", "amounts": "SELECT amount FROM east.orders"}
 ANN = '[gateway.users.ann]\npassword = "ann-secret"\n'
 BOB = '[gateway.users.bob]\npassword = "bob-secret"\n'

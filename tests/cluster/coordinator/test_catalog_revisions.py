@@ -2,6 +2,7 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
 from crossfeed.cluster.coordinator.nodes.membership import Membership
@@ -13,6 +14,8 @@ from crossfeed.storage.records import CATALOG_KEY, CaptureRecord, Catalog, Shard
 from crossfeed.storage.segments import Stream
 from tests.cli.support import execute_sql, write_config
 from tests.system.rebuild.support import ObservedPipeline
+
+pytestmark = pytest.mark.system
 
 
 def test_report_is_deferred_until_the_maintainers_have_its_catalog():

@@ -21,6 +21,8 @@ from tests.cluster.nodes import NodeCluster
 from tests.pausing import pause_processes
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 VIEWS = {"ids": "SELECT id FROM east.orders"}
 GAP_SECONDS = 2.5
 

@@ -27,6 +27,8 @@ from crossfeed.storage.s3 import S3ObjectStore
 from crossfeed.testbed.proxy import Proxy
 from tests.waiting import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 class WaitingStore(LocalObjectStore):
     def get_wait_seconds(self):

@@ -2,8 +2,12 @@
 
 import time
 
+import pytest
+
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop
+
+pytestmark = pytest.mark.integration
 
 SITE_MODULE = """
 import pathlib, time

@@ -1,8 +1,12 @@
 import socket
 
+import pytest
+
 from tests.cli.support import execute_sql
 from tests.cluster.nodes import NodeCluster
 from tests.waiting import wait_until
+
+pytestmark = pytest.mark.system
 
 VIEWS = {"ids": "SELECT id FROM east.orders"}
 

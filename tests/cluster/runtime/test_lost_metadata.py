@@ -12,6 +12,8 @@ from crossfeed.storage.records import PIPELINE_KEY
 from tests.cli.support import execute_sql
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 VIEWS = {"ids": "SELECT id FROM east.orders"}
 
 

@@ -18,6 +18,8 @@ from tests.cluster.nodes import NodeCluster
 from tests.pausing import pause_processes
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 VIEWS = {"ids": "SELECT id FROM east.orders"}
 STATE_QUERY = "SELECT version, generation, (SELECT count(*) FROM ids) FROM crossfeed.positions"
 

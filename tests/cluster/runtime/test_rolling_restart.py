@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
 import msgspec
+import pytest
 
 from crossfeed.cluster.runtime.lease import COORDINATOR_LEASE_KEY
 from crossfeed.cluster.runtime.shutdown import HANDOVER_TIMEOUT
@@ -13,6 +14,8 @@ from crossfeed.storage.records import LeaseRecord
 from crossfeed.storage.serving_records import DIRECTORY_KEY, ServingDirectory
 from tests.cli.support import execute_sql
 from tests.waiting import wait_until
+
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 VIEWS = {"ids": "SELECT id FROM east.orders"}
 SHARDING = ("--shard-count", "1")

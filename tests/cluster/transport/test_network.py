@@ -15,6 +15,8 @@ from crossfeed.model.errors import ConfigError, DataError, TransientError
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.proxy import Proxy
 
+pytestmark = pytest.mark.system
+
 LOOPBACK = Address("127.0.0.1", 0)
 SECRET = "0123456789abcdef"
 

@@ -20,6 +20,8 @@ from tests.engine.random_view import RandomView
 from tests.engine.restartable_cluster import RestartableCluster
 from tests.planner.catalog import build_table, plan_sql
 
+pytestmark = pytest.mark.slow
+
 TABLES = (
     build_table("db.orders", "id BIGINT; customer_id BIGINT; site_id BIGINT", 2 * 10**9),
     build_table("db.customers", "customer_id BIGINT; tier BIGINT", 10**8),

@@ -16,6 +16,8 @@ from tests.engine.reference import ReferenceDatabase
 from tests.engine.restartable_cluster import RestartableCluster
 from tests.planner.catalog import build_table, plan_sql
 
+pytestmark = pytest.mark.slow
+
 GROUP_COUNT, GROUP_SIZE = 60, 3
 CHAINS = list(itertools.product(["JOIN", "LEFT JOIN"], repeat=3))
 CONDITIONS = ["", "", "AND {0}.v = {1}.v", "AND {0}.v <= {1}.v", "AND {0}.v + {1}.v <> 1", "AND {0}.v > 0"]

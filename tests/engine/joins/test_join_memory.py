@@ -7,6 +7,8 @@ from crossfeed.engine.relations import relation
 from tests.engine.literal_tables import LiteralTables, count_view_rows
 from tests.planner.catalog import build_table
 
+pytestmark = pytest.mark.slow
+
 ROW_COUNT = 100
 PERIODS = ("id BIGINT; code BIGINT; first_day BIGINT; last_day BIGINT; v BIGINT", 100)
 PERIOD_ROWS = f"SELECT range, 1, range, range, 0 FROM range({ROW_COUNT})"

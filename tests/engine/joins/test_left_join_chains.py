@@ -7,6 +7,8 @@ import pytest
 
 from tests.engine.test_hazards import ROW_COUNTS, View, upsert
 
+pytestmark = pytest.mark.slow
+
 SQL = """SELECT o.id, i.id AS item, d.id AS discount, s.body AS shipment FROM db.orders o
     LEFT JOIN db.items i ON i.ref = o.id
     LEFT JOIN db.tiers d ON d.ref = o.id AND d.body = i.body

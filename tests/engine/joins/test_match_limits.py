@@ -20,6 +20,8 @@ from tests.engine.restartable_cluster import RestartableCluster
 from tests.engine.test_error_cells import set_errors
 from tests.planner.catalog import build_table, plan_sql
 
+pytestmark = pytest.mark.slow
+
 SEEDS = range(int(os.environ.get("CROSSFEED_TEST_SEED_COUNT", "1")))
 ROW_COUNT = 500
 COLUMNS = "id BIGINT; lane BIGINT; day BIGINT; price BIGINT"

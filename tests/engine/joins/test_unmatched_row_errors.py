@@ -11,6 +11,8 @@ from tests.engine.local_cluster import LocalCluster
 from tests.engine.test_error_cells import set_errors
 from tests.planner.catalog import plan_sql
 
+pytestmark = pytest.mark.slow
+
 COLUMNS = "id BIGINT; k BIGINT; month INTEGER; day DATE; text VARCHAR; estimate DOUBLE"
 DAY = "make_date(2026, o.month, 1)"
 ITEMS = "FROM db.i WHERE i.k = o.k"

@@ -15,6 +15,8 @@ from tests.engine.random_view import RandomView
 from tests.engine.restartable_cluster import RestartableCluster
 from tests.planner.catalog import build_table, plan_sql
 
+pytestmark = pytest.mark.slow
+
 
 class KeylessTable(RandomTable):
     """`shards[i]` maps an arbitrary object to each row."""

@@ -19,6 +19,8 @@ from tests.engine.local_cluster import LocalCluster
 from tests.engine.partial_view import PartialView
 from tests.planner.catalog import build_table, plan_sql
 
+pytestmark = pytest.mark.slow
+
 # In most random views every key is referenced. In this one, keys often gain and lose their references.
 SPARSE_SQL = """SELECT a.id, b.id AS b_id, b.name, c.k FROM db.t0 a
     LEFT JOIN db.t1 b ON b.n = a.n AND b.raw = a.raw AND b.d > 0

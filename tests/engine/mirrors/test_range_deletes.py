@@ -18,6 +18,8 @@ from tests.engine.local_cluster import LocalCluster
 from tests.engine.random_tables import COLUMNS, RandomTable
 from tests.engine.random_view import RandomView
 
+pytestmark = pytest.mark.slow
+
 
 class PartitionedTable(RandomTable):
     def apply_random_changes(self, change_count):

@@ -20,6 +20,8 @@ from tests.engine.restartable_cluster import RestartableCluster
 from tests.engine.test_error_cells import set_errors
 from tests.planner.catalog import build_table, plan_sql
 
+pytestmark = pytest.mark.slow
+
 KEYS = ["a.n", "b.name", "a.name", "a.n + 1", "a.n * 2 < b.d", "c.n", "c.d"]
 CALLS = [
     *("count(*)", "count(b.n)", "count(a.d)", "sum(a.d)", "sum(b.d)", "avg(b.n)", "sum(a.f)"),

@@ -15,6 +15,8 @@ from tests.engine.random_view import RandomView
 from tests.engine.reference import assert_verification_passes
 from tests.engine.restartable_cluster import RestartableCluster
 
+pytestmark = pytest.mark.slow
+
 SEED_COUNT = int(os.environ.get("CROSSFEED_TEST_SEED_COUNT", "1"))
 
 

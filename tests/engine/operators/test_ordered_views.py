@@ -32,6 +32,8 @@ from tests.engine.restartable_cluster import RestartableCluster
 from tests.engine.test_subquery_errors import create_tables
 from tests.planner.catalog import plan_sql
 
+pytestmark = pytest.mark.slow
+
 VIEWS = read_views(Path(__file__).with_name("ordered_views.sql"))
 
 

@@ -12,6 +12,8 @@ from tests.engine.reference import assert_verification_passes
 from tests.engine.test_error_cells import set_errors
 from tests.planner.catalog import create_describer, plan_sql
 
+pytestmark = pytest.mark.slow
+
 COLUMNS = "id BIGINT; k BIGINT; rank BIGINT; v BIGINT; text VARCHAR"
 ROWS = "SELECT range, range % 3, range % 2, range * 7 % 31, 'x' FROM range(30)"
 FIRST = "QUALIFY row_number() OVER (PARTITION BY k ORDER BY rank) = 1"

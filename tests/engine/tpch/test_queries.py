@@ -10,6 +10,7 @@ from random import Random
 import psycopg
 import pyarrow as pa
 import pymongo
+import pytest
 from bson import Decimal128
 from deltalake import DeltaTable, write_deltalake
 
@@ -22,6 +23,8 @@ from crossfeed.verification.verifier import verify_view
 from tests.engine.operators.test_operators import read_views
 from tests.engine.tpch.tables import TABLES
 from tests.system.rebuild.support import ObservedPipeline
+
+pytestmark = pytest.mark.system
 
 VIEWS = read_views(Path(__file__).with_name("queries.sql"))
 

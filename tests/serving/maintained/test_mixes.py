@@ -11,6 +11,8 @@ from crossfeed.testbed.checks.answers import are_rows_equal
 from crossfeed.testbed.mixes import MIXES
 from tests.serving.gateway import Gateway
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize("mix_name", ["rich", "dashboards"])
 def test_switch_changes_no_answer_under_changes(tmp_path, mix_name):

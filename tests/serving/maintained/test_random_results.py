@@ -17,6 +17,8 @@ from crossfeed.serving.scan.scan import Scan
 from tests.serving.scan.random_values import NUMBERS, TEXTS, ValueGenerator, build_view, change_relation
 from tests.serving.store.reference import ComparedTable, build_binary, count_rows, format_value
 
+pytestmark = pytest.mark.slow
+
 CREATED_AT, AMOUNT, WEIGHT = (InputColumn(0, name) for name in ("created_at", "amount", "weight"))
 FUNCTIONS = ["count", "sum", "sum", "min", "max", "max", "count_distinct", "quantile_lower"]
 

@@ -14,6 +14,8 @@ from crossfeed.serving.shortcuts import Shortcuts
 from crossfeed.serving.store.shared_memory import get_shared_heap
 from tests.serving.gateway import Gateway, apply_delta, build_keys, build_status, load_view
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 ROWS_SQL = """
     SELECT i AS id, i % 3 AS kind, (i % 1000 / 8)::DOUBLE AS weight, (i % 97)::INTEGER AS quantity,
         TIMESTAMPTZ '2024-01-01 00:00Z' + to_minutes(i) AS created_at

@@ -3,10 +3,13 @@
 import contextlib
 
 import psycopg
+import pytest
 
 from crossfeed.serving.maintained.results import MIN_ROW_COUNT
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop
+
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 QUERIES = [
     "SELECT tier, count(*), sum(amount), max(amount) FROM {0} GROUP BY 1 ORDER BY 1",

@@ -10,6 +10,8 @@ from crossfeed.model.private_database import Optimizer, open_database
 from tests.duckdb_faults import FAULTY_CONDITIONS
 from tests.serving.gateway import load_view
 
+pytestmark = pytest.mark.integration
+
 
 def fetch_rows(gateway, sql, time_zone="UTC"):
     with gateway.connect() as connection:

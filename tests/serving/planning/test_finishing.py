@@ -10,6 +10,8 @@ from tests.serving.gateway import Gateway, load_view
 from tests.serving.shards import ShardedGateway
 from tests.serving.sql.dialect.reference import fetch_answer
 
+pytestmark = pytest.mark.integration
+
 ROWS_SQL = f"""
     SELECT i, ['é', 'Z', '', NULL][i % 4 + 1] AS name, (nullif(i % 7, 3) / 4 - 1)::DECIMAL(12,2) AS amount,
         ['nan', '-0', '0', '1'][i % 4 + 1]::DOUBLE AS ratio, '{"9" * 38}'::DECIMAL(38,0) AS huge,

@@ -8,6 +8,8 @@ import pytest
 
 from tests.serving.gateway import apply_delta, build_keys, build_status, compute_view_rows, load_view
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 ITEMS_SQL = """
     SELECT i AS id, 20000 - i AS reverse_id, (i % 50)::SMALLINT AS quantity,
         if(i % 500 = 499, '-0.0', '0.0')::DOUBLE AS rare_negative, -rare_negative AS rare_positive

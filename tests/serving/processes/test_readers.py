@@ -16,6 +16,8 @@ from tests.pausing import pause_processes
 from tests.system.rebuild.support import Shop
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 READER_COUNT, ACCOUNT_COUNT = 3, 30_000
 ENDLESS_SQL = "SELECT max(a.id + b.id + c.id + random()) FROM accounts a, accounts b, accounts c"
 TOTALS_SQL = "SELECT count(*), sum(balance), max(step) FROM accounts"

@@ -12,6 +12,8 @@ from crossfeed.serving.scan.scan import Scan
 from tests.serving.scan.random_values import NUMBERS, TIMES, ValueGenerator, build_view, change_relation
 from tests.serving.store.reference import ComparedTable, build_binary, format_value
 
+pytestmark = pytest.mark.slow
+
 
 def check_top_rows(table, generator, conditions):
     value, flags = generator.choice(NUMBERS[:7] + TIMES), [generator.random() < 0.5 for _ in range(2)]

@@ -11,6 +11,8 @@ from crossfeed.serving.store import fact_table
 from tests.serving.gateway import Gateway, load_view
 from tests.serving.store.reference import ComparedTable, build_relation
 
+pytestmark = pytest.mark.integration
+
 PIECES = "['a', 'A', 'k', 'K', '\u212a', 'i', '\u0130', '\u0131', 'é', '`', '@', '', '1']"
 PIECE_LIST = f"[{PIECES}[1 + (hash(i, n) % 13)::INT] for n in range(i % 7)]"
 # Each is stored in another form: dense, ASCII, sparse and hexadecimal.

@@ -5,6 +5,8 @@ import pytest
 
 from tests.serving.shards import ShardedGateway
 
+pytestmark = pytest.mark.integration
+
 CODES_SQL = """
     SELECT i AS id, ['1', 'x', NULL][i % 3 + 1] AS code, ['0.0', '-0.0'][i % 2 + 1]::DOUBLE AS zero,
         ['1 day', '24 hours'][i % 2 + 1]::INTERVAL AS duration

@@ -25,6 +25,8 @@ from crossfeed.storage.serving_records import DIRECTORY_KEY, ServingDirectory, g
 from tests.serving.gateway import Gateway, build_status, store_record
 from tests.waiting import wait_until
 
+pytestmark = pytest.mark.integration
+
 VERSION_SQL = "SELECT version FROM crossfeed.views"
 
 

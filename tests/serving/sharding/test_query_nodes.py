@@ -18,6 +18,8 @@ from crossfeed.testbed.servers.process import GuardedProcess
 from tests.system.pipeline.checks import SampleLog
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 TOTALS_SQL = "SELECT count(*), sum(hash(f)), (SELECT max(version) FROM crossfeed.positions) FROM freight f"
 SETTINGS = """
 [cluster]

@@ -10,6 +10,8 @@ from tests.serving.gateway import Gateway, load_view
 from tests.serving.planned_queries import QUERY_LINES, TYPED_VALUES, VIEWS, generate_query
 from tests.serving.shards import ShardedGateway
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 FLOAT_OIDS = (700, 701)
 
 

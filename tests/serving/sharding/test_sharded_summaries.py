@@ -7,6 +7,8 @@ import pytest
 from tests.serving.shards import ShardedGateway
 from tests.serving.store.reference import count_rows
 
+pytestmark = pytest.mark.integration
+
 ROW_COUNT = 300_000
 ROWS_SQL = f"""
     SELECT i AS id, ['gold', 'silver', NULL][i % 3 + 1] AS tier,

@@ -5,6 +5,8 @@ import pytest
 
 from crossfeed.serving.sql.postgres.front_end import FrontEnd
 
+pytestmark = pytest.mark.integration
+
 # TEXT is an expression, so no literal of a query has the word.
 DOCUMENT = "json_build_object('day', TEXT)"
 RECORD_QUERIES = [

@@ -23,6 +23,8 @@ from tests.serving.gateway import (
     replace_view,
 )
 
+pytestmark = pytest.mark.integration
+
 DIVISION_SQL = "SELECT order_id / 2 FROM freight WHERE order_id = 7"
 
 

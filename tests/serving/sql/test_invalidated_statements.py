@@ -13,6 +13,8 @@ from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.wire.results import RowStream
 from tests.serving.gateway import build_status, compute_view_rows, load_view, replace_view
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize("dialect", ["postgres", "duckdb"])
 @pytest.mark.parametrize("edited_row", [{"cost": 30, "revenue": 99}, {"revenue": 99, "cost": 30, "tax": 7}])

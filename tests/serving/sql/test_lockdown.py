@@ -15,6 +15,8 @@ from crossfeed.serving.sql.egress import EgressRow
 from crossfeed.serving.wire.connections import check_listen_address
 from tests.serving.gateway import DUCKDB_OPTIONS, FREIGHT_SQL, Gateway, build_status, load_view
 
+pytestmark = pytest.mark.integration
+
 USERS = {"mo": {"password": "pässword ½"}, "intern": {"password": "other", "views": ["freight"]}}
 
 

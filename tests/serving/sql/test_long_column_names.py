@@ -5,6 +5,8 @@ import pytest
 
 from tests.serving.gateway import load_view
 
+pytestmark = pytest.mark.integration
+
 PREFIX = "é" * 32
 
 

@@ -12,6 +12,8 @@ from crossfeed.serving.scan.cells import KeyProgram
 from tests.serving.gateway import build_status
 from tests.serving.store.reference import ComparedTable, build_relation
 
+pytestmark = pytest.mark.integration
+
 ROW_COUNT = 200_000
 OUTPUTS = {
     "order_id": ("BIGINT", "a0", [(0, "order_id")]),

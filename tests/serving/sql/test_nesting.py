@@ -7,6 +7,8 @@ import pytest
 from crossfeed.model.json_depth import MAX_DEPTH
 from crossfeed.model.types import quote_identifier
 
+pytestmark = pytest.mark.integration
+
 
 def build_array_sql(depth):
     return f"(repeat('[', {depth}) || '1' || repeat(']', {depth}))"

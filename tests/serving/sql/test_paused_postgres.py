@@ -15,6 +15,8 @@ from crossfeed.serving.sql.postgres.programs import spawn_program
 from crossfeed.serving.sql.postgres.server import PostgresServer
 from tests.waiting import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def server(tmp_path):

@@ -24,6 +24,8 @@ from crossfeed.serving.sql.postgres.server import PostgresServer
 from tests.serving.gateway import fetch_count, load_view
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 def get_postmaster(directory):
     return psutil.Process(int((directory / "postmaster.pid").read_text().split()[0]))

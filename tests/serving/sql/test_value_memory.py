@@ -10,6 +10,8 @@ from crossfeed.serving.watchdog import MemoryGrowthLimit
 from tests.serving.gateway import FREIGHT_SQL, Gateway, fetch_count, load_view
 from tests.serving.shards import ShardedGateway
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 _LONG_TEXT = "lpad(order_id::text, 1000, 'a')"
 _REPLACEMENT = f"'{'b' * 700}'"
 

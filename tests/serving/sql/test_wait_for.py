@@ -13,6 +13,8 @@ from crossfeed.serving.store.build_reports import BuildReports
 from crossfeed.storage.records import Cursor, ShardId, ViewRecord
 from tests.serving.gateway import build_status
 
+pytestmark = pytest.mark.integration
+
 
 def check_wait_times_out(connection, arguments="'erp', '0/1'"):
     with pytest.raises(psycopg.errors.QueryCanceled):

@@ -16,6 +16,8 @@ from crossfeed.model.schema import Column
 from tests.serving.gateway import apply_delta, build_keys, build_status, fetch_count, load_view, replace_view
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 VALUE_COLUMNS = [Column("value", "BIGINT")]
 
 

@@ -36,6 +36,8 @@ from crossfeed.storage.records import (
 )
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 class Writer:
     """Commits versions of one build. Version n has one row, with the value `values[n - 1]`."""

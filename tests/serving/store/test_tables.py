@@ -15,6 +15,8 @@ from crossfeed.serving.store.index_builds import fill_key_index
 from crossfeed.serving.store.stored_table import RelationDelta
 from tests.serving.store.reference import ComparedTable, build_binary, build_relation, format_value
 
+pytestmark = pytest.mark.slow
+
 ORDERS = build_relation("orders", 2, customer="BIGINT", created_at="TIMESTAMP", note="VARCHAR")
 TIERS = build_relation("tiers", customer="BIGINT", tier="VARCHAR")
 VIEW = StoredView(ORDERS, (), (Dimension(TIERS, "left", ("customer",), ("customer",)),))

@@ -11,6 +11,8 @@ import pytest
 
 from crossfeed.testbed.servers import PostgresServer
 
+pytestmark = pytest.mark.integration
+
 ODBC_DRIVER = next(Path("/usr/lib").glob("*/odbc/psqlodbcw.so"), None)
 CATALOG_QUERIES = {
     "Metabase's tables": """

@@ -17,6 +17,8 @@ import sqlalchemy
 from crossfeed.installation.binaries import get_executable
 from tests.serving.gateway import ENDLESS_SQL, load_view
 
+pytestmark = pytest.mark.integration
+
 JDBC_DRIVER = Path(os.environ.get("POSTGRESQL_JDBC_JAR", "/usr/share/java/postgresql.jar"))
 ODD_NAME = 'Odd "view"; é'
 

@@ -14,6 +14,8 @@ from crossfeed.serving.wire import results
 from tests.serving.gateway import FREIGHT_SQL, Gateway, load_view
 from tests.waiting import wait_until
 
+pytestmark = pytest.mark.integration
+
 LARGE_RESULT_SQL = "SELECT a.order_id * 1000 + b.order_id FROM freight a, freight b"
 
 

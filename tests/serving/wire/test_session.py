@@ -24,6 +24,8 @@ from tests.serving.gateway import (
 )
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 # Several chunks, so that the query is still running after its first rows.
 LARGE_SQL = (
     "SELECT order_id * 400 + i AS n, repeat('x', 20) FROM freight, generate_series(0, 399) i ORDER BY n"

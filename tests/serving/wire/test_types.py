@@ -13,6 +13,8 @@ import pytest
 from crossfeed.testbed.servers import PostgresServer
 from tests.serving.gateway import load_view
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 TEXTS = [
     "",
     " ",

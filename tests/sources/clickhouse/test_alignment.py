@@ -12,6 +12,8 @@ from crossfeed.sources.clickhouse.client import Client
 from crossfeed.sources.clickhouse.diff import TableDiff
 from crossfeed.sources.log_batch import list_pair_keys
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 # `old_parts_lifetime` has a server's default. That of the embedded engine is 0.
 MERGE_TREE = (
     "MergeTree PARTITION BY id ORDER BY id "

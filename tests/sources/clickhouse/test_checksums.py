@@ -1,4 +1,5 @@
 import pyarrow as pa
+import pytest
 
 from tests.sources.checksum_checks import (
     assert_distinct_values_hash_differently,
@@ -7,6 +8,8 @@ from tests.sources.checksum_checks import (
     read_table,
 )
 from tests.sources.clickhouse.test_types import OTHER_CASES, SCALAR_CASES
+
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 
 def load_table(database):

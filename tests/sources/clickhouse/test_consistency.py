@@ -9,6 +9,8 @@ from crossfeed.testbed.clickhouse import ClickHouseServer
 from tests.sources.checksum_checks import assert_nothing_is_fetched, read_table
 from tests.sources.clickhouse.database import Database
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 @pytest.mark.parametrize("column_type", ["Float32", "Nullable(Float64)"])
 @pytest.mark.parametrize("key", ["0.0", "nan"])

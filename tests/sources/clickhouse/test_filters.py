@@ -6,6 +6,8 @@ from crossfeed.sources.clickhouse.client import Client
 from crossfeed.sources.clickhouse.queries import SLOT, TableQueries
 from tests.sources.predicates import assert_predicates_keep_passing_rows, with_predicate
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 VALUES = {
     "Int8": ["-128", "-7", "3"],
     "UInt64": ["1", "18446744073709551615"],

@@ -7,6 +7,8 @@ from crossfeed.model.errors import DataError
 from crossfeed.model.positions import Checkpoint
 from crossfeed.sources.clickhouse.state import decode_state
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize("scenario", ["restart", "token_without_fingerprints", "duplicate_key"])
 def test_update_is_reported_although_other_columns_had_its_hash(database, scenario):

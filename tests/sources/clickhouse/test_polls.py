@@ -10,6 +10,8 @@ from crossfeed.model.errors import ConfigError, DataError, LogGapError, Transien
 from crossfeed.sources import warehouse
 from crossfeed.testbed.proxy import Proxy
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 def read_operations(replica):
     changes = replica.session.read_log(1).changes.get("rates")

@@ -8,6 +8,8 @@ from crossfeed.testbed.clickhouse import ClickHouseServer
 from crossfeed.testbed.proxy import Proxy
 from tests.sources.clickhouse.database import Database
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 def assert_refused(database, message, name="rates"):
     with pytest.raises(ConfigError, match=message) as raised:

@@ -23,6 +23,8 @@ from crossfeed.storage.segments import Stream
 from crossfeed.testbed.clickhouse import ClickHouseServer
 from tests.sources.clickhouse.database import Database
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 TABLE_UUID = "11111111-1111-1111-1111-111111111111"
 
 

@@ -13,6 +13,8 @@ from crossfeed.sources.clickhouse.session import ClickHouseSession
 from tests.sources.checksum_checks import assert_nothing_is_fetched, read_table
 from tests.sources.replica import Replica, describe_with_errors
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 UUID = "00112233-4455-6677-8899-aabbccddeeff"
 INSTANT = datetime(2020, 6, 1, 3, tzinfo=UTC)
 # ClickHouse type, literal, DuckDB type, carried value.

@@ -10,6 +10,8 @@ import pytest
 
 from tests.sources.delta.lake import build_rates
 
+pytestmark = pytest.mark.slow
+
 VERSION = 4
 PREFIX = f"{VERSION:020}.checkpoint"
 

@@ -11,6 +11,8 @@ from crossfeed.sources import warehouse
 from tests.sources.delta.lake import build_rates
 from tests.sources.replica import Replica
 
+pytestmark = pytest.mark.slow
+
 LAYOUTS = {
     "plain": {},
     "partitioned": {"partition_by": ["zone"]},

@@ -6,6 +6,8 @@ from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import MinioServer
 from tests.sources.delta.lake import Lake, build_rates
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture(scope="module")
 def server(tmp_path_factory):

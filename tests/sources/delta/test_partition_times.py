@@ -17,6 +17,8 @@ from tests.sources.predicates import with_predicate
 from tests.sources.replica import Replica, describe_with_errors
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 NOON = "2020-06-01 12:00:00"
 CONFIG = """
 storage.url = "data"

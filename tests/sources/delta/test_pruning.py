@@ -15,6 +15,8 @@ from tests.sources.delta.lake import build_rates
 from tests.sources.predicates import assert_predicates_keep_passing_rows, with_predicate
 from tests.sources.replica import Replica, describe_with_errors
 
+pytestmark = pytest.mark.slow
+
 VALUES = {
     "integer": pa.array([-5, 0, 2**53 + 1, 2**63 - 1]),
     "text": pa.array(["a", "B", "é/=%", "x" * 100 + "😀", "x" * 100 + "a"]),

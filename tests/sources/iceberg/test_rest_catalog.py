@@ -10,6 +10,8 @@ from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.testbed.servers import MinioServer
 from tests.sources.iceberg.warehouse import Warehouse, build_items
 
+pytestmark = pytest.mark.integration
+
 
 def create_handler(warehouse):
     class Handler(BaseHTTPRequestHandler):

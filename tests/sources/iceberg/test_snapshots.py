@@ -17,6 +17,8 @@ from tests.sources.iceberg.warehouse import (
     write_rows,
 )
 
+pytestmark = pytest.mark.slow
+
 EQUALITY = DataFileContent.EQUALITY_DELETES
 
 

@@ -15,6 +15,8 @@ from crossfeed.sources.rate_limit import RateLimiter
 from tests.sources.mongodb.helpers import COLUMNS, build_replica, get_rows, get_url
 from tests.sources.replica import Replica
 
+pytestmark = pytest.mark.integration
+
 
 def build_mixed_keys(start, stop):
     keys = []

@@ -22,6 +22,8 @@ from tests.sources.checksum_checks import (
 from tests.sources.mongodb.helpers import build_source, get_url
 from tests.sources.mongodb.test_types import CONVERSIONS, MOMENT, OBJECT_ID, UUID
 
+pytestmark = pytest.mark.integration
+
 JSON_VALUES = [
     2,
     2.0,

@@ -14,6 +14,8 @@ from tests.background import run_repeatedly
 from tests.sources.mongodb.helpers import build_replica, get_rows, get_url
 from tests.waiting import wait_until
 
+pytestmark = pytest.mark.integration
+
 COLUMNS = {"meta": "JSON", "number": "BIGINT"}
 
 

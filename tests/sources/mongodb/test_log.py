@@ -15,6 +15,8 @@ from tests.sources.mongodb.helpers import (
     read_snapshot,
 )
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 @pytest.fixture
 def replica(database):

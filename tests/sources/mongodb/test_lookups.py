@@ -21,6 +21,8 @@ from tests.sources.predicates import assert_predicates_keep_passing_rows, with_p
 from tests.sources.replica import Replica
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 OBJECT_ID = ObjectId("65a000000000000000000001")
 UUID = uuid.UUID("12345678-1234-5678-1234-567812345678")
 CASE_INSENSITIVE = {"locale": "en", "strength": 2}

@@ -1,9 +1,12 @@
 """The comparison of a pre-filtered mirror with its collection."""
 
+import pytest
 from bson import ObjectId
 
 from tests.sources.mirror_checks import open_mirror_check
 from tests.sources.mongodb.helpers import build_replica, get_url
+
+pytestmark = pytest.mark.integration
 
 
 def test_only_a_wrong_row_that_fails_the_prefilter_is_reported(database, tmp_path):

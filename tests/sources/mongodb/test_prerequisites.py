@@ -10,6 +10,8 @@ from crossfeed.testbed.servers import MongoServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST, PortReservation
 from tests.sources.mongodb.helpers import build_replica, build_source, get_rows, get_url
 
+pytestmark = pytest.mark.integration
+
 
 def describe_shipments(url):
     return build_source(url).describe_table(["shipments"])

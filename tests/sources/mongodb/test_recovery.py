@@ -22,6 +22,8 @@ from tests.sources.mongodb.helpers import (
 )
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 def catch_up_with_retries(replica, is_open=True):
     deadline = time.monotonic() + 120

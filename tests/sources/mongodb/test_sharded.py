@@ -36,7 +36,11 @@ from tests.waiting import wait_until
 
 COLUMNS = {"balance": "BIGINT", "meta": "JSON"}
 _database_numbers = itertools.count()
-pytestmark = pytest.mark.skipif((MongoServer.version or "8.2") < "8.2", reason="older clusters are refused")
+pytestmark = [
+    pytest.mark.integration,
+    pytest.mark.slow,
+    pytest.mark.skipif((MongoServer.version or "8.2") < "8.2", reason="older clusters are refused"),
+]
 
 
 @pytest.fixture(scope="module")

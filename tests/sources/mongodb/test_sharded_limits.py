@@ -21,7 +21,11 @@ from tests.sources.mongodb.helpers import build_replica, get_rows, get_url
 from tests.sources.mongodb.test_recovery import assert_gap_on_resume, catch_up_with_retries
 from tests.waiting import wait_until
 
-pytestmark = pytest.mark.skipif((MongoServer.version or "8.2") < "8.2", reason="older clusters are refused")
+pytestmark = [
+    pytest.mark.integration,
+    pytest.mark.slow,
+    pytest.mark.skipif((MongoServer.version or "8.2") < "8.2", reason="older clusters are refused"),
+]
 
 
 @pytest.fixture(scope="module")

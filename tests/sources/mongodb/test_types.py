@@ -25,6 +25,8 @@ from tests.sources.mongodb.helpers import build_replica, build_source, get_rows,
 from tests.sources.predicates import with_predicate
 from tests.sources.replica import Replica
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 OBJECT_ID = ObjectId("0123456789abcdef01234567")
 UUID = uuid.UUID("00112233-4455-6677-8899-aabbccddeeff")
 MOMENT = datetime.datetime(1969, 7, 20, 20, 17, 40, 123000)

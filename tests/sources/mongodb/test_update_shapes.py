@@ -11,6 +11,8 @@ from pymongo.errors import WriteError
 from crossfeed.sources.mongodb import pending_reads
 from tests.sources.mongodb.helpers import build_replica, get_rows, get_url, read_snapshot
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 SCALAR_PATHS = ["n", "dest.city", "dest.geo.zone", "legs.0.hub", "legs.2.hub", "point.1", "by_id.7"]
 JSON_PATHS = ["meta", "dest.geo", "legs.1", "tags"]
 DOCUMENT_COUNT = 12

@@ -5,6 +5,8 @@ import pytest
 from crossfeed.model.errors import LogGapError, TransientError
 from tests.sources.mysql.database import GTID_SETTINGS, Database, build_server
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 @pytest.fixture(params=["8.4", "mariadb"])
 def databases(request, tmp_path):

@@ -9,6 +9,8 @@ from crossfeed.model.errors import ConfigError, LogGapError
 from tests.sources.mysql.database import Database, read_events
 from tests.sources.replica import describe_with_errors
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 @pytest.fixture
 def replica(database):

@@ -7,6 +7,8 @@ import pytest
 from crossfeed.model.errors import ConfigError, TransientError
 from tests.sources.mysql.database import GTID_SETTINGS, Database, build_server, read_events
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 def check_source(source):
     table = source.describe_table(["items"]).schema

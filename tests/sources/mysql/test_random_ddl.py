@@ -9,6 +9,8 @@ from crossfeed.model.errors import DataError
 from crossfeed.sources.mysql.catalog import TableLayout
 from crossfeed.sources.mysql.log.statements import Effect, Statement, find_effect
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 # All columns have one type, so no table map can reveal a wrong layout.
 CLAUSES = [
     *(

@@ -18,6 +18,8 @@ from crossfeed.sources.comparison import RowComparison
 from crossfeed.sources.diff import collect_rows
 from tests.sources.mysql.database import Database, build_server
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 def generate_integer(bit_count, is_signed):
     low = -(1 << bit_count - 1) * is_signed

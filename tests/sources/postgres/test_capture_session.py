@@ -24,6 +24,8 @@ from crossfeed.storage.records import Backfill, CaptureRecord, Catalog, ShardId,
 from crossfeed.storage.segments import Stream, read_changes, read_segment
 from tests.waiting import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 class ViewsWithLookups(ViewSnapshot):
     def find_oldest_lookup_offset(self, shard_id):

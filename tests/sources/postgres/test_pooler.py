@@ -9,6 +9,8 @@ from tests.sources.postgres.database import create_postgres_source
 from tests.sources.postgres.pgbouncer import PgBouncer
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 # PgBouncer itself leaves any client's application_name to the next client that sends none.
 SESSION_QUERY = "SELECT pg_backend_pid(), name, setting FROM pg_settings WHERE name <> 'application_name'"
 VIEWS = {"ids": "SELECT id FROM erp.orders"}

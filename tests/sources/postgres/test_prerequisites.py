@@ -10,6 +10,8 @@ from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.servers.ports import PortReservation
 from tests.sources.postgres.database import Database, create_postgres_source
 
+pytestmark = pytest.mark.integration
+
 
 def assert_refused(database, source, table, cause):
     """Check that both entry points refuse `table` and change nothing. Return the hint."""

@@ -1,6 +1,9 @@
 """Connector state that an earlier release has stored."""
 
 import msgspec
+import pytest
+
+pytestmark = pytest.mark.integration
 
 
 def test_partition_that_was_stored_as_empty_is_repaired_and_not_trusted(database):

@@ -4,6 +4,8 @@ import pytest
 
 from tests.sources.postgres.database import create_postgres_source
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def source(database):

@@ -15,6 +15,8 @@ from tests.sources.valkey.support import (
     uses_debug_command,
 )
 
+pytestmark = pytest.mark.integration
+
 INITIAL_COMMANDS = (
     "SELECT 0; FLUSHALL; HSET tier:1 tier gold points 5 other x; HSET tier:2 other x; HSET tier:3 tier tin;"
     "SET note:1 10; SET note:2 hello; HSET staged tier new points 9; SET text abc; SADD set 3 1 2;"

@@ -5,6 +5,8 @@ import pytest
 from crossfeed.model.errors import DataError
 from tests.sources.valkey.support import build_replica, run_commands
 
+pytestmark = pytest.mark.integration
+
 
 def test_chunk_without_error_column_does_not_turn_a_bad_value_into_null(server, client):
     run_commands(client, "HSET tier:1 points many")

@@ -10,6 +10,8 @@ import valkey
 
 from tests.sources.valkey.support import build_replica, build_tier_row, connect, run_commands
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 KEY_COUNT = 5
 KEYS = [f"{prefix}:{index}" for prefix in ("tier", "note", "staged") for index in range(KEY_COUNT)]
 # {k} and {j} are keys, {f} and {g} fields, {n} an integer, {d} a database.

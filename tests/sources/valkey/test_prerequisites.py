@@ -18,6 +18,8 @@ from tests.sources.valkey.support import (
     start_replica,
 )
 
+pytestmark = pytest.mark.integration
+
 DOCUMENTED_GRANTS = (
     "+psync +replconf +info +select +dbsize +scan +type +multi +exec +hget +hmget +hlen +mget +eval_ro "
     "+command|info"

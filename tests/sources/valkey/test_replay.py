@@ -5,6 +5,8 @@ import pytest
 from crossfeed.sources.valkey.table_layout import TableLayout
 from tests.sources.valkey.support import build_source, replay_rows, run_commands, start_replica
 
+pytestmark = pytest.mark.integration
+
 
 def test_replay_differs_from_capture_only_by_the_unlogged_write(server, client):
     commands = "HINCRBY tier:1 points 1; SELECT 1; HINCRBY tier:1 points 7; SELECT 0; HINCRBY tier:2 points 1"

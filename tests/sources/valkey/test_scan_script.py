@@ -14,6 +14,8 @@ from tests.sources.valkey.support import (
     start_replica,
 )
 
+pytestmark = pytest.mark.integration
+
 ALL_BYTES = bytes(range(256))
 
 

@@ -31,6 +31,8 @@ from tests.sources.valkey.support import (
 )
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 def insert_tiers(client, row_count):
     script = "for i = 1, ARGV[1] do redis.call('HSET', 'tier:' .. i, 'tier', 'gold', 'points', i) end"

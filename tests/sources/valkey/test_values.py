@@ -19,6 +19,8 @@ from tests.sources.valkey.support import (
     start_replica,
 )
 
+pytestmark = pytest.mark.integration
+
 UUID = "123e4567-e89b-12d3-a456-426614174000"
 
 

@@ -26,6 +26,8 @@ from tests.sources.valkey.support import (
 from tests.system.rebuild.support import ObservedPipeline
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 PAIR_COUNT = 60
 TABLES = {
     "accounts": {

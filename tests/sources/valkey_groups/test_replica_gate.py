@@ -11,6 +11,8 @@ from crossfeed.testbed.servers.valkey_groups import SentinelServer, ValkeyCluste
 from tests.sources.valkey.support import build_server, build_source, connect, run_commands, start_replica
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 @dataclass
 class Group:

@@ -30,6 +30,8 @@ from tests.system.rebuild.support import ObservedPipeline
 from tests.system.rebuild.test_database_identity import write_config
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 DELAY_EXEMPTION = "CONFIG SET repl-diskless-sync-delay 3600"
 needs_exemption = pytest.mark.usefixtures("skip_without_exemption")
 

@@ -21,6 +21,8 @@ from tests.sources.valkey.support import (
 from tests.system.rebuild.support import ObservedPipeline
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 CONFIG = """
 storage.url = "data"
 views.tiers.sql = "SELECT id, points FROM crm.tiers"

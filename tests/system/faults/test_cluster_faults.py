@@ -19,6 +19,8 @@ from crossfeed.testbed.runner.scenario import EXTRA_VIEWS
 from crossfeed.testbed.servers.process import GuardedProcess
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 FAILOVER_SECONDS = 6  # Longer than both the lease and the silence after which a peer counts as lost.
 
 

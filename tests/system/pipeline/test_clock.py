@@ -2,12 +2,15 @@
 
 from datetime import datetime
 
+import pytest
 from deltalake import DeltaTable
 
 from crossfeed.config.export import ExportConfig
 from crossfeed.testbed.servers import PostgresServer
 from tests.export.readers import read_with_deltalake
 from tests.system.rebuild.support import Shop
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 POSITION_SQL = "SELECT position FROM crossfeed.positions WHERE view_name = 'overdue' AND source = 'clock'"
 

@@ -4,6 +4,7 @@ from contextlib import suppress
 
 import numpy as np
 import psutil
+import pytest
 
 from crossfeed.config.loader import load_config
 from crossfeed.testbed.environment import FreightEnvironment
@@ -12,6 +13,8 @@ from crossfeed.testbed.oracle import read_sample
 from tests.columnar.cache_files import flip_bits, list_cache_files
 from tests.system.rebuild.support import ObservedPipeline
 from tests.waiting import wait_until
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 
 def test_flipped_bits_in_mapped_files_never_reach_a_version():

@@ -15,6 +15,8 @@ from tests.export.test_pipeline import read_sample as read_exported_sample
 from tests.system.pipeline.checks import SampleLog
 from tests.waiting import wait_for_exit, wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 # The tier is in a filter, and the rate is combined with the amount.
 VIEW_SQL = """SELECT o.order_id, s.city, t.tier, t.credit_limit, o.amount * r.rate AS cost, r.contract
     FROM erp.orders o

@@ -1,5 +1,7 @@
 """Hot keys in a running pipeline: under load, through SIGKILL, and with other numbers of workers."""
 
+import pytest
+
 from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
@@ -7,6 +9,8 @@ from crossfeed.testbed.servers import PostgresServer
 from tests.system.pipeline.checks import SampleLog
 from tests.system.rebuild.support import ObservedPipeline, Shop
 from tests.waiting import wait_for_exit
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 VIEWS = {
     # The large customer's orders are the right side of a left join.

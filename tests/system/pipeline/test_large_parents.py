@@ -1,11 +1,14 @@
 """Rows of a view that share the first column of their key."""
 
 import psycopg
+import pytest
 
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.servers import PostgresServer
 from tests.cli.support import write_config
 from tests.waiting import wait_until
+
+pytestmark = pytest.mark.system
 
 CHILD_COUNT = 400_000
 VIEW_SQL = "SELECT p.name, c.id FROM erp.parents p {} JOIN erp.children c ON c.parent_id = p.id"

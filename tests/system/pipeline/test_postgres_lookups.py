@@ -11,6 +11,8 @@ from crossfeed.testbed.pipeline import Pipeline
 from tests.system.pipeline.checks import SampleLog
 from tests.waiting import wait_for_exit
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 JOIN = "FROM tms.shipments s LEFT JOIN erp.orders o ON o.order_id = s.order_id"
 VIEWS = {
     "held": f"SELECT s._id, o.amount {JOIN} WHERE s.status = 'held'",

@@ -1,9 +1,13 @@
 """A pipeline whose sources refuse requests above their limits."""
 
+import pytest
+
 from crossfeed.testbed.environment import FreightEnvironment
 from crossfeed.testbed.limits import QueryLimits
 from crossfeed.testbed.pipeline import Pipeline
 from tests.system.pipeline.checks import SampleLog
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 # The configuration allows far more, so only the retries keep capture running.
 LIMITS = {

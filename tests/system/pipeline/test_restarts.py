@@ -18,6 +18,8 @@ from tests.sources.valkey.support import count_calls
 from tests.system.pipeline.checks import SampleLog
 from tests.waiting import wait_for_exit, wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 
 @pytest.fixture(scope="module")
 def environment():

@@ -14,6 +14,8 @@ from tests.cli.support import list_replication_objects, run_command
 from tests.system.pipeline.checks import SampleLog
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 
 @pytest.mark.parametrize("loss", ["lost file", "outdated file and corrupt copy"])
 def test_views_and_the_export_go_on_after_the_metadata_file_is_restored(tmp_path, loss):

@@ -1,11 +1,15 @@
 """A version with an error that the view needs is durable, and no reader sees it."""
 
+import pytest
+
 from crossfeed.config.loader import load_config
 from crossfeed.storage.manifest import read_manifest
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import get_view_key
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop
+
+pytestmark = pytest.mark.system
 
 ERRORS_SQL = "SELECT view_name, table_name, key, column_name, is_blocking FROM crossfeed.errors"
 VIEWS = {

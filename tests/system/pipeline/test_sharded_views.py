@@ -7,6 +7,8 @@ from crossfeed.testbed.pipeline import Pipeline
 from tests.system.pipeline.checks import SampleLog
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 VIEWS = {
     "order_tiers": "SELECT o.status, t.tier FROM crm.tiers t JOIN erp.orders o USING (customer_id)",
     "express": """SELECT f.order_id, f.amount * f.rate AS cost, upper(f.city) AS city, o.due_date

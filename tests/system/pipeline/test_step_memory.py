@@ -1,7 +1,11 @@
 """Steps of many batches, and an aggregate below a small table, in a running pipeline."""
 
+import pytest
+
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop
+
+pytestmark = pytest.mark.system
 
 TOTAL_SQL = "SELECT count(*) AS n, sum(id * rate) AS total FROM shop.{} JOIN shop.rates USING (zone)"
 

@@ -25,6 +25,8 @@ from tests.background import run_repeatedly
 from tests.system.pipeline.damage import StoredRows, run_verify
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 VIEWS = {
     "all orders": "SELECT * FROM erp.orders",
     "express": """SELECT ERP.orders.order_id, [amount, weight_kg] AS measures, o.status

@@ -8,6 +8,8 @@ import pytest
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop
 
+pytestmark = pytest.mark.system
+
 
 def test_wait_follows_an_outage_and_a_restore_of_the_source(tmp_path):
     def write_and_wait(item_id):

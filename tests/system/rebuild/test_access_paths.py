@@ -8,6 +8,8 @@ from crossfeed.testbed.freight.tables import FreightSize
 from tests.system.pipeline.checks import SampleLog
 from tests.system.rebuild.support import drop_slot
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 SIZE = FreightSize(20_000, 6_000)
 
 

@@ -10,6 +10,8 @@ from crossfeed.config.loader import load_config
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import INVALID_TEXT_SQL, Shop, create_sql_ascii_database, drop_slot
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 _CREATE_TABLES_SQL = """
 CREATE TABLE items (id text PRIMARY KEY, code int, price numeric(10, 2));
 CREATE INDEX items_code ON items (code);

@@ -13,6 +13,8 @@ from crossfeed.verification.verifier import verify_view
 from tests.planner.catalog import build_table, plan_sql
 from tests.system.rebuild.support import Shop
 
+pytestmark = pytest.mark.system
+
 VIEWS = {
     "floats": "SELECT id, amount::float AS value FROM shop.orders",
     "numerics": "SELECT id, rate::numeric AS a, weight::numeric AS b, note::decimal AS c FROM shop.orders",

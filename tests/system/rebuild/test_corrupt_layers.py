@@ -4,6 +4,8 @@ import pytest
 
 from tests.system.rebuild.test_lost_objects import shop
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 __all__ = ["shop"]
 
 

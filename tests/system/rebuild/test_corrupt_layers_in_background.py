@@ -1,9 +1,12 @@
 """Corrupt layers that only the exporter or a compactor reads. The view itself keeps advancing."""
 
+import pytest
 from deltalake import DeltaTable
 
 from tests.system.rebuild.test_corrupt_layers import corrupt_layers, create_notes
 from tests.system.rebuild.test_lost_objects import shop
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 __all__ = ["shop"]
 

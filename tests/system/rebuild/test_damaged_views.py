@@ -11,6 +11,8 @@ from tests.system.pipeline.damage import StoredRows, run_verify
 from tests.system.rebuild.support import ObservedPipeline
 from tests.system.rebuild.test_access_paths import LOOKUP_VIEWS, SIZE, read_paths
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 
 @pytest.fixture(scope="module")
 def environment():

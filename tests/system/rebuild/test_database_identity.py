@@ -10,6 +10,8 @@ from tests.sources.valkey.support import build_server, connect
 from tests.system.rebuild.support import ObservedPipeline
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 
 def write_config(directory, source_type, urls, tables=""):
     path = directory / "crossfeed.toml"

@@ -9,6 +9,8 @@ from tests.sources.clickhouse.database import Database
 from tests.sources.delta.lake import Lake, build_rates
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 CONFIG = """
 storage.url = "data"
 views.rates.sql = "SELECT id, zone FROM warehouse.rates"

@@ -32,6 +32,8 @@ from tests.sources.delta.lake import Lake, build_rates
 from tests.system.rebuild.support import ObservedPipeline
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 CONFIG = """
 storage.url = "data"
 views.other.sql = "SELECT id FROM warehouse.v3 JOIN warehouse.v0 USING (id)"

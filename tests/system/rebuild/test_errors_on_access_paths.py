@@ -9,6 +9,8 @@ from crossfeed.model.access import ACCESS_PATHS
 from crossfeed.testbed.servers import MongoServer, PostgresServer
 from tests.system.rebuild.support import Shop
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 STORES = ("postgres", "mongodb")
 BAD = object()
 BAD_MONGODB_VALUES = {"customer_id": "no. 1", "amount": 1.5, "kg": "12 kg"}

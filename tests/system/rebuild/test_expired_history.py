@@ -1,9 +1,12 @@
 """A version whose lookups take longer than the source keeps its history."""
 
 import pymongo
+import pytest
 
 from crossfeed.testbed.servers import MongoServer, PostgresServer
 from tests.system.rebuild.support import Shop
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 MONGO_SECTION = """
 [sources.tms]

@@ -7,6 +7,8 @@ import pytest
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.test_groups import LayeredShop
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 VIEWS = {
     "amounts": "SELECT id, amount FROM shop.orders",
     "total": "SELECT sum(amount) AS total FROM shop.orders",

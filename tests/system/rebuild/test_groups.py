@@ -10,6 +10,8 @@ from crossfeed.testbed.servers import PostgresServer
 from tests.background import run_repeatedly
 from tests.system.rebuild.support import Shop, drop_slot
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 VIEWS = {
     "valid_orders": "SELECT id, customer_id, amount FROM shop.orders WHERE amount > 0",
     "facts": "SELECT o.id, o.amount, c.region FROM valid_orders o "

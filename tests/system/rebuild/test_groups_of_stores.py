@@ -9,6 +9,8 @@ from crossfeed.testbed.load.generator import LoadRates
 from tests.export.readers import read_with_deltalake
 from tests.system.pipeline.checks import SampleLog
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 RATES = LoadRates(100, 30, fanout_interval_seconds=2, rate_card_interval_seconds=5)
 VIEWS = {
     "freight": LOOKUP_VIEWS["freight"],

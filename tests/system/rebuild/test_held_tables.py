@@ -6,6 +6,8 @@ import pytest
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 
 @pytest.fixture(scope="module")
 def shop(tmp_path_factory):

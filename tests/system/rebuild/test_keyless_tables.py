@@ -13,6 +13,8 @@ from tests.background import run_repeatedly
 from tests.system.pipeline.damage import StoredRows, run_verify
 from tests.system.rebuild.support import Shop, drop_slot
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 ROW_COUNT = 20_000
 VIEWS = {
     "named": "SELECT e.kind, k.name FROM shop.events e LEFT JOIN shop.kinds k ON k.id = e.kind",

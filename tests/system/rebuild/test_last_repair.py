@@ -7,6 +7,7 @@ from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pyarrow as pa
+import pytest
 import urllib3
 from msgspec.structs import replace
 
@@ -22,6 +23,8 @@ from tests.sources.valkey.support import build_server, connect, run_commands
 from tests.system.rebuild.support import ObservedPipeline
 from tests.system.rebuild.test_database_identity import write_config
 from tests.waiting import wait_until
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 VALKEY_TABLES = 'tables.items = { key_pattern = "item:{id}", columns = { id = "BIGINT" } }'
 

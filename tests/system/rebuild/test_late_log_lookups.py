@@ -10,6 +10,8 @@ from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 _CREATE_TABLES_SQL = """
 CREATE TABLE items (id int PRIMARY KEY, price int);
 INSERT INTO items SELECT i, i FROM generate_series(1, 60000) i;

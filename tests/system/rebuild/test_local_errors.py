@@ -13,6 +13,8 @@ from tests.sources.delta.lake import Lake, build_rates
 from tests.sources.valkey.support import build_server, connect
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 SOURCES = ("tms", "crm", "lake", "house")
 CONFIG = """
 storage.url = "data"

@@ -1,11 +1,14 @@
 """Objects of capture, other than the log's segments, that the object store has lost."""
 
+import pytest
 import valkey
 
 from tests.cli.support import write_config
 from tests.sources.valkey.support import build_server
 from tests.system.rebuild.support import ObservedPipeline
 from tests.system.rebuild.test_lost_objects import shop
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 __all__ = ["shop"]
 

@@ -6,6 +6,8 @@ from crossfeed.testbed.servers import PostgresServer
 from tests.cli.support import run_command
 from tests.system.rebuild.support import Shop
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 
 @pytest.fixture
 def shop(tmp_path):

@@ -15,6 +15,8 @@ from crossfeed.testbed.servers import PostgresServer
 from tests.planner.catalog import build_table, plan_sql
 from tests.system.rebuild.support import ObservedPipeline, Shop
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 OUTDATED_VIEWS = {
     "prices": "SELECT id, details->>'price' AS price FROM shop.orders",
     "codes": "SELECT id FROM shop.orders WHERE coalesce(code, 'c') LIKE 'c'",

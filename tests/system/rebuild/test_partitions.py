@@ -2,8 +2,12 @@
 
 import json
 
+import pytest
+
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop
+
+pytestmark = pytest.mark.system
 
 ACCESS_PATHS = ("mirror", "prefilter", "lookup")
 VIEW_SQL = """SELECT c.id, o.id AS order_id, o.placed_at::date::text AS day, o.amount, o.note

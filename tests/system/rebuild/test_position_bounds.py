@@ -6,6 +6,8 @@ from crossfeed.testbed.servers import PostgresServer
 from tests.cli.support import execute_sql, write_config
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 VIEWS = {
     "ids": "SELECT id, note FROM east.orders",
     "pairs": "SELECT e.id, e.note FROM east.orders e JOIN west.orders w ON w.id = e.id",

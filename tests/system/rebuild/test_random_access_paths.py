@@ -17,6 +17,8 @@ from tests.background import run_repeatedly
 from tests.system.rebuild.support import Shop, drop_slot
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 _NOTE = "repeat(md5(random()::text), CASE WHEN random() < 0.3 THEN 100 ELSE 1 END)"  # Some are out of line.
 _DIGIT = "nullif(floor(random() * 10)::int, 9)"
 _VALUES = {

@@ -15,6 +15,8 @@ from crossfeed.verification.repair import repair_view
 from tests.system.pipeline.damage import StoredRows, run_verify
 from tests.system.rebuild.support import Shop
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 
 def test_builds_that_have_copied_a_damaged_mirror_start_again(tmp_path):
     with PostgresServer(tmp_path / "postgres") as server:

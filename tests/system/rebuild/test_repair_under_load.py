@@ -11,6 +11,8 @@ from crossfeed.testbed.load.generator import LoadRates
 from tests.system.pipeline.checks import SampleLog
 from tests.system.rebuild.support import drop_slot
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 VIEWS = {"statuses": "SELECT order_id, status FROM erp.orders"}
 
 

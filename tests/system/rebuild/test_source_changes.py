@@ -9,6 +9,8 @@ import pytest
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop, drop_slot
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 CUSTOMERS_SQL = "SELECT id, name FROM shop.customers"
 _CREATE_CUSTOMERS_SQL = """
 CREATE TABLE customers (id int PRIMARY KEY, name text);

@@ -12,6 +12,8 @@ from crossfeed.verification.verifier import verify_view
 from tests.stored_formats.archive_postgres import SCHEMA, VIEWS
 from tests.system.rebuild.support import Shop
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 MORE_VIEWS = {
     "host_count": "SELECT count(*) AS n FROM shop.hosts",
     "by_code": """SELECT lower(code) AS code, count(*) AS n, min(stage) AS first, max(stage) AS last

@@ -1,7 +1,11 @@
 """Invalid text in an SQL_ASCII database fails in the server, so it cannot become an error cell."""
 
+import pytest
+
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import INVALID_TEXT_SQL, Shop, create_sql_ascii_database, drop_slot
+
+pytestmark = pytest.mark.system
 
 WRITE_INVALID_TEXT = f"UPDATE notes SET body = {INVALID_TEXT_SQL}"
 

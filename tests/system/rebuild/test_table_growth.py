@@ -1,7 +1,11 @@
 """A view that was planned over empty tables gets a plan for the sizes that they reach."""
 
+import pytest
+
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop
+
+pytestmark = pytest.mark.system
 
 
 def test_grown_table_is_no_longer_replicated(tmp_path):

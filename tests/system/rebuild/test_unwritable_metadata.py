@@ -3,8 +3,12 @@
 import sqlite3
 from contextlib import closing, contextmanager
 
+import pytest
+
 from tests.cli.support import run_command
 from tests.system.rebuild.test_lost_objects import shop
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 __all__ = ["shop"]
 

@@ -1,5 +1,6 @@
 """The status and the repair of views whose rows an earlier release has stored."""
 
+import pytest
 from msgspec.structs import replace
 
 from crossfeed.config.loader import load_config
@@ -8,6 +9,8 @@ from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import CATALOG_KEY, Catalog
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import ObservedPipeline, Shop
+
+pytestmark = pytest.mark.system
 
 COUNTS_SQL = "SELECT ref, count(*) AS n FROM shop.orders GROUP BY ref HAVING count(*) > 1"
 

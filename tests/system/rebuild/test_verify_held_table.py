@@ -1,10 +1,14 @@
 """`crossfeed verify` while an error of a whole table holds its view at an exact version."""
 
+import pytest
+
 from crossfeed.testbed.clickhouse import ClickHouseServer
 from tests.sources.clickhouse.database import Database
 from tests.system.pipeline.damage import run_verify
 from tests.system.rebuild.support import ObservedPipeline
 from tests.system.rebuild.test_database_identity import write_config
+
+pytestmark = pytest.mark.system
 
 CAUSE = "2 rows with the primary key"
 

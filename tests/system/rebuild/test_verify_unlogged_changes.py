@@ -15,6 +15,8 @@ from tests.cli.support import execute_sql
 from tests.sources.valkey.support import build_server, connect
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 POSTGRES_CONFIG = """
 views.cities.sql = "SELECT o.id, s.city FROM erp.orders o LEFT JOIN tms.sites s ON s.id = o.site_id"
 sources.erp = {{ type = "postgres", urls = ["{0}"] }}

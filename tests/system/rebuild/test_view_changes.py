@@ -12,6 +12,8 @@ from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from tests.system.pipeline.checks import SampleLog
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 NOTES_SQL = "SELECT order_id, note FROM erp.orders"
 RATES = LoadRates(orders=100, shipments=30)
 

@@ -8,6 +8,8 @@ import pytest
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop
 
+pytestmark = pytest.mark.system
+
 TABLE_SQL = "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1)"
 
 

@@ -1,6 +1,7 @@
 """A new build that waits for one source, or for a correction."""
 
 import psycopg
+import pytest
 from msgspec.structs import replace
 
 from crossfeed.catalog.digests import compute_sql_digest
@@ -11,6 +12,8 @@ from crossfeed.storage.records import CATALOG_KEY, Catalog
 from crossfeed.testbed.servers import PostgresServer
 from tests.cli.support import execute_sql, run_command, write_config
 from tests.system.rebuild.support import ObservedPipeline
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 TABLE_SQL = (
     "CREATE TABLE orders (id int PRIMARY KEY, amount int, note text); INSERT INTO orders VALUES (1, 10)"

@@ -5,10 +5,13 @@ import sys
 from pathlib import Path
 
 import pyarrow as pa
+import pytest
 from pyiceberg.types import LongType
 
 from tests.sources.iceberg.warehouse import Warehouse
 from tests.system.rebuild.support import ObservedPipeline
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 
 def test_view_stays_exact(tmp_path):

@@ -4,8 +4,12 @@ import subprocess
 import sys
 import time
 
+import pytest
+
 from tests.sources.mysql.database import Database, build_server
 from tests.system.rebuild.support import ObservedPipeline
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 VIEW = """
 [views.totals]

@@ -19,6 +19,8 @@ from tests.system.source_faults.stores import (
 )
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 STORE_TYPES = {"erp": PostgresStore, "tms": MongoStore, "sharded": ShardedMongoStore, "crm": ValkeyStore}
 WRITE_INTERVAL_SECONDS = 0.01
 

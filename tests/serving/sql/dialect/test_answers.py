@@ -17,6 +17,8 @@ from tests.serving.sql.dialect.random_sessions import SessionGenerator
 from tests.serving.sql.dialect.random_ties import TieGenerator
 from tests.serving.sql.dialect.reference import Verdict, compare_answers, compare_query, fetch_answer
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 RANDOM_QUERY_COUNT = int(os.environ.get("CROSSFEED_RANDOM_QUERY_COUNT", "200"))
 SEEDS = range(FIRST_SEED, FIRST_SEED + RANDOM_QUERY_COUNT)
 TIME_ZONES = ["UTC", "America/New_York"]

@@ -7,6 +7,8 @@ import pytest
 from tests.serving.gateway import load_view
 from tests.serving.sql.dialect.test_query_structures import check_equal_answers
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 ROUTES_SQL = "SELECT i AS id, i % 5 AS lane, [3 * i, i, -1, i % 7] AS stops FROM range(3000) t(i)"
 # Each has the columns `id` and `stop`.
 SOURCES = [

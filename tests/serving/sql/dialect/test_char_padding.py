@@ -7,6 +7,8 @@ from crossfeed.model.types import SourceType
 from tests.serving.gateway import build_status, compute_view_rows, replace_view
 from tests.serving.sql.dialect.test_query_structures import check_equal_answers
 
+pytestmark = pytest.mark.integration
+
 CODES_SQL = """
     SELECT i AS id, ['A', 'AB', 'ABCD', '12', 'é', '', NULL][i % 7 + 1] AS code,
         ['B', 'AB', NULL][i % 3 + 1] AS short_code FROM range(21) t(i)

@@ -5,6 +5,8 @@ import pytest
 
 from tests.serving.sql.dialect.test_query_structures import check_equal_answers
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize("gateway_name", ["unsharded_gateway", "sharded_gateway"])
 def test_constant_that_equals_a_grouping_key_keeps_its_value(reference, request, gateway_name):

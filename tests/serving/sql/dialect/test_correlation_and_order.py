@@ -6,6 +6,8 @@ import pytest
 from tests.serving.gateway import load_view
 from tests.serving.sql.dialect.test_query_structures import check_equal_answers
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 TERMS_SQL = """
     SELECT i AS id, ['1 month', '30 days', '720 hours', '-9000000 hours', NULL][i % 5 + 1]::INTERVAL AS term,
         [term] AS terms, ['0.0', '-0.0', '0.1'][i % 3 + 1]::DOUBLE AS zero

@@ -8,6 +8,8 @@ import pytest
 from tests.serving.gateway import load_view
 from tests.serving.sql.dialect.test_query_structures import check_equal_answers
 
+pytestmark = pytest.mark.integration
+
 ROWS_SQL = """
     SELECT i AS id, (nullif(i, 7) * 2.5 - 3000)::DECIMAL(12,2) AS amount, (i % 9 + 1)::INTEGER AS quantity,
         (i % 801 / 8)::DOUBLE AS weight, 1e9::DOUBLE + i % 3 AS altitude,

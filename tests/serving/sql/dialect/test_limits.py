@@ -7,6 +7,8 @@ from crossfeed.serving.sql.templates import fallback_runner
 from tests.serving.gateway import load_view
 from tests.serving.sql.dialect.test_query_structures import check_equal_answers
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize("stop", ["9000000000000", "(SELECT max(id) * 9000000000000 FROM typed)"])
 def test_series_in_from_is_streamed(unsharded_gateway, stop):

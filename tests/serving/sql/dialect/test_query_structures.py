@@ -13,6 +13,8 @@ from tests.serving.gateway import build_status, compute_view_rows, load_view, re
 from tests.serving.sql.dialect.random_structures import StructureGenerator
 from tests.serving.sql.dialect.reference import Verdict, compare_query
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 def check_equal_answers(reference, gateway, queries):
     with reference.connect() as expected, gateway.connect() as actual:

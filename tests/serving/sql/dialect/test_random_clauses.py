@@ -8,6 +8,8 @@ from tests.serving.gateway import build_status, compute_view_rows, load_view, re
 from tests.serving.sql.dialect.random_clauses import CODES_SQL, MOMENTS_SQL, SALES_SQL, generate_queries
 from tests.serving.sql.dialect.test_query_structures import check_equal_answers
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 @pytest.fixture(scope="module")
 def codes_gateway(reference, unsharded_gateway):

@@ -8,6 +8,8 @@ import pytest
 from tests.serving.gateway import load_view
 from tests.serving.sql.dialect.reference import Verdict, compare_query
 
+pytestmark = pytest.mark.integration
+
 JOIN = "freight f JOIN customers c ON f.customer_id = c.customer_id"
 WIDE_ROWS_SQL = """
     SELECT i, (i || repeat('7', 35))::DECIMAL(38,0) AS huge, i * 150000000000000007 AS large

@@ -16,6 +16,8 @@ from tests.serving.sql.dialect.reference import Verdict, compare_answers, fetch_
 from tests.serving.sql.dialect.test_answers import SEEDS, TIME_ZONES, check_queries
 from tests.serving.sql.dialect.views import VIEWS
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 SWITCH_NAMES = [field.name for field in dataclasses.fields(Shortcuts)]
 
 

@@ -25,6 +25,8 @@ from crossfeed.serving.wire.pg_types import INT4, TEXT
 from tests.serving.sql.dialect.edge_values import CONSTANT_VALUES, EXTREME_VALUES, ORDINARY_VALUES
 from tests.serving.sql.dialect.reference import Answer, Verdict, compare_answers, fetch_answer
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 MAX_GROUP_COUNT = 300
 TIME_ZONES = ["UTC", "America/New_York", "America/Sao_Paulo", "Australia/Lord_Howe", "America/Havana"]
 ELEMENT_TYPES = ["int4", "text", "numeric"]

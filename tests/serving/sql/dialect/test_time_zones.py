@@ -6,6 +6,8 @@ from tests.serving.gateway import load_view
 from tests.serving.sql.dialect.reference import Verdict, compare_query
 from tests.serving.sql.dialect.test_answers import check_queries
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 # DuckDB's rules for these lag behind, or lack old or irregular transitions. Chicago's are the same.
 ZONES = ["America/Winnipeg", "Pacific/Norfolk", "America/Havana", "Europe/Riga", "America/Chicago", "CET"]
 MOMENTS_SQL = """

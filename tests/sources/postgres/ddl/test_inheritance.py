@@ -5,6 +5,8 @@ from tests.sources.checksum_checks import assert_nothing_is_fetched, read_table
 from tests.sources.postgres.database import LARGE_TEXT
 from tests.sources.replica import Replica
 
+pytestmark = pytest.mark.integration
+
 CREATE_CHILD = "CREATE TABLE new (PRIMARY KEY (id)) INHERITS (orders, old)"
 
 

@@ -14,6 +14,8 @@ from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 from tests.sources.replica import Replica
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 ATTACH_SPARE = "ALTER TABLE parts ATTACH PARTITION spare FOR VALUES FROM (20) TO (30)"
 ATTACH_LOW = "ALTER TABLE parts ATTACH PARTITION low FOR VALUES FROM (0) TO (10)"
 SENDER_QUERY = "SELECT active_pid FROM pg_replication_slots WHERE slot_name = %s"

@@ -6,6 +6,8 @@ import pytest
 from crossfeed.model.errors import ConfigError, DataError
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 INSERT_ROW = "INSERT INTO parts (id) VALUES (15)"
 CREATE_PARTITION = "CREATE TABLE parts_2 PARTITION OF parts FOR VALUES FROM (20) TO (30)"
 CREATE_UNLOGGED_PARTITION = CREATE_PARTITION.replace("TABLE", "UNLOGGED TABLE")

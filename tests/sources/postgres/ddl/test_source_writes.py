@@ -9,6 +9,8 @@ import pytest
 from crossfeed.model.errors import ConfigError, TableRedefinedError
 from tests.sources.postgres.database import create_postgres_source
 
+pytestmark = pytest.mark.integration
+
 UPDATE = "UPDATE orders SET amount = amount + 1"
 VIRTUAL_COLUMN = "ALTER TABLE orders REPLICA IDENTITY FULL, ADD cents int GENERATED ALWAYS AS (amount * 100)"
 DROP_KEY = "ALTER TABLE orders DROP CONSTRAINT orders_pkey"

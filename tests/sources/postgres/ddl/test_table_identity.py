@@ -12,6 +12,8 @@ from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 from tests.sources.postgres.history import ONE_SNAPSHOT, retain_history
 from tests.sources.replica import Replica
 
+pytestmark = pytest.mark.integration
+
 SWAP_SCHEMAS = (
     "ALTER SCHEMA public RENAME TO old; ALTER SCHEMA staging RENAME TO public;"
     "ALTER SCHEMA old RENAME TO staging"

@@ -14,6 +14,8 @@ from tests.sources.postgres.history import ONE_SNAPSHOT
 from tests.sources.predicates import with_predicate
 from tests.sources.replica import Replica
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 class IsolatingReplica(Replica):
     """Keeps the last checkpoint's table errors, and opens a new session where capture would."""

@@ -13,6 +13,8 @@ from crossfeed.migration.plans import _add_error_columns
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.schema import Column
 
+pytestmark = pytest.mark.integration
+
 PIPELINE_ID = "0123456789ab"
 JOIN = "FROM erp.eu.orders e JOIN erp.us.orders u USING (id)"
 

@@ -16,6 +16,8 @@ from tests.sources.postgres.history import retain_history
 from tests.system.rebuild.support import Shop
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 READERS = pytest.mark.parametrize("settings", [{}, {"egress_cost_per_gb": 0.09}], ids=["stream", "poll"])
 
 

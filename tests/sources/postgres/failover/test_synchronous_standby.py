@@ -9,6 +9,8 @@ from crossfeed.testbed.servers import PostgresServer
 from tests.sources.postgres.database import Database, create_postgres_source
 from tests.waiting import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def primary(tmp_path):

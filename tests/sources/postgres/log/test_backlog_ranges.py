@@ -10,6 +10,8 @@ from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 from tests.sources.postgres.log.test_log_methods import BILLED, COPY_COUNT, start_polling
 from tests.waiting import wait_until
 
+pytestmark = pytest.mark.integration
+
 RANGE_SIZE = 32 << 10
 PADDING = f"SELECT pg_logical_emit_message(false, 'padding', repeat('x', {RANGE_SIZE}))"
 

@@ -18,6 +18,8 @@ from tests.sources.postgres.database import Database, create_postgres_source, cr
 from tests.sources.postgres.ddl.test_table_isolation import IsolatingReplica
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 FILL_LOG = "CREATE TABLE other AS SELECT generate_series(1, 100000)"
 
 

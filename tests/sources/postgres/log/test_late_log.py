@@ -9,6 +9,8 @@ from crossfeed.sources.postgres.client.connection import RESPONSE_TIMEOUT_SECOND
 from crossfeed.testbed.proxy import Proxy
 from tests.sources.postgres.database import create_postgres_source
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def proxy(server):

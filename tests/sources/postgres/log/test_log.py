@@ -10,6 +10,8 @@ from tests.sources.postgres.database import LARGE_TEXT
 from tests.sources.replica import Replica
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 REPLICA_IDENTITIES = ["DEFAULT", "FULL", "USING INDEX items_identity"]
 
 

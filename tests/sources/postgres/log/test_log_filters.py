@@ -12,6 +12,8 @@ from tests.sources.postgres.history import index_rows, retain_history
 from tests.sources.postgres.reads.test_lookups import create_items, write_random_transaction
 from tests.sources.predicates import with_predicate
 
+pytestmark = pytest.mark.integration
+
 IS_EVEN = Comparison("id", "IN", ("0",), modulus=2)
 HAS_LOW_OWNER = Comparison("owner", "<", ("5",))
 

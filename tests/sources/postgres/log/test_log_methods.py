@@ -16,6 +16,8 @@ from crossfeed.sources.postgres.client.transactions import emit_barrier
 from crossfeed.sources.postgres.log.log_reader import has_backlog
 from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 BILLED = {"egress_cost_per_gb": 0.09}
 COPY_COUNT = "SELECT count(*) FROM pg_replication_slots WHERE temporary AND database = current_database()"
 # Above the default logical_decoding_work_mem of 64 MB.

@@ -10,6 +10,8 @@ from crossfeed.testbed.proxy import Proxy
 from tests.sources.postgres.database import create_postgres_source
 from tests.sources.postgres.log.test_log_methods import BILLED, start_polling
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize("has_running_call", [False, True])
 def test_silence_is_not_retried_with_the_stream(orders, server, caplog, monkeypatch, has_running_call):

@@ -15,6 +15,8 @@ from tests.sources.checksum_checks import (
 )
 from tests.sources.postgres.values.test_types import CASES, TYPE_DEFINITIONS
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 
 def test_every_type_matches_and_distinct_values_do_not(database):
     database.execute(TYPE_DEFINITIONS)

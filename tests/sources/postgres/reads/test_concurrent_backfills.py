@@ -15,6 +15,8 @@ from crossfeed.storage.segments import read_changes, read_segment
 from tests.sources.postgres.database import LARGE_TEXT
 from tests.sources.postgres.test_capture_session import Capture
 
+pytestmark = pytest.mark.integration
+
 SHARD_ID = ShardId("erp", 0)
 MOVE_SQL = "UPDATE orders SET id = -1 WHERE id = 1"
 

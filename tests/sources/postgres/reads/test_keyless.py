@@ -14,6 +14,8 @@ from crossfeed.sources.diff import diff_keyless_table
 from crossfeed.sources.postgres.reads.keyless import KeylessSnapshot
 from tests.sources.replica import Replica
 
+pytestmark = pytest.mark.integration
+
 
 class MultisetReplica(Replica):
     """`counts` has the copies of each row of the table `events`."""

@@ -19,6 +19,8 @@ from tests.sources.postgres.history import ONE_SNAPSHOT, index_rows, retain_hist
 from tests.sources.predicates import with_predicate
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 HOLDERS = (
     "FROM pg_stat_activity WHERE datname = current_database() AND state = 'idle in transaction' "
     "AND query ~ 'pg_export_snapshot'"

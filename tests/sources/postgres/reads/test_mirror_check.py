@@ -15,6 +15,8 @@ from tests.background import run_repeatedly
 from tests.sources.mirror_checks import open_mirror_check
 from tests.waiting import wait_until
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 INSERT_SQL = "INSERT INTO events VALUES (1, 0), (1, 0)"
 DELETE_SQL = "DELETE FROM events WHERE ctid IN (SELECT ctid FROM events LIMIT 2)"
 TEMPORARY_SLOTS_SQL = "SELECT count(*) FROM pg_replication_slots WHERE temporary"

@@ -10,6 +10,8 @@ from tests.sources.postgres.history import retain_history
 from tests.sources.postgres.values.test_types import CASES
 from tests.sources.predicates import list_comparisons, select_passing_rows, with_predicate
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 WORDS = ["a", "B", "A", "a ", "é", "it's \\ 100%"]
 ALL_CASES = [
     *CASES,

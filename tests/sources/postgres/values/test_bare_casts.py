@@ -10,6 +10,8 @@ from tests.sources.checksum_checks import read_table
 from tests.sources.postgres.values.test_source_type_operators import compute_rows, plan_query
 from tests.sources.postgres.values.test_source_types import NUMBERS, assert_same_results, load_pairs
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 VALUES = {
     "numeric(10,6)": ["0.006745", "-9999.999999", "0"],
     "numeric(14,2)": ["1234567.89", "-0.01"],

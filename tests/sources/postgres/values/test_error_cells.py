@@ -11,6 +11,8 @@ from tests.sources.postgres.history import retain_history
 from tests.sources.predicates import with_predicate
 from tests.system.rebuild.support import Shop
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize(
     ("postgres_type", "good_value", "bad_value", "cause"),

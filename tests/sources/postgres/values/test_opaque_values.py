@@ -5,6 +5,8 @@ import pytest
 from crossfeed.model.errors import ConfigError
 from tests.sources.postgres.database import create_postgres_source
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 XML = "'<?xml version=\"1.0\"?>' || E'\\n\\n<order/>'"
 
 

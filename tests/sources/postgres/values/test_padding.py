@@ -14,6 +14,8 @@ from tests.sources.postgres.values.test_source_types import (
 )
 from tests.sources.predicates import with_predicate
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize("encoding", ["UTF8", "LATIN1"])
 def test_scans_log_lookups_and_checksums_keep_trailing_spaces(create_database, encoding):

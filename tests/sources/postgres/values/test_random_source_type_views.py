@@ -16,6 +16,8 @@ from tests.engine.reference import assert_verification_passes
 from tests.engine.restartable_cluster import RestartableCluster
 from tests.sources.checksum_checks import read_table
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 SEED_COUNT = int(os.environ.get("CROSSFEED_TEST_SEED_COUNT", "1"))
 # By name: the generator's kind, the type, and the possible values.
 COLUMNS = {

@@ -8,6 +8,8 @@ from tests.sources.checksum_checks import read_table
 from tests.sources.postgres.values.test_source_type_operators import VALUES, compute_rows, plan_query
 from tests.sources.postgres.values.test_source_types import load_pairs
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 ELEMENTS = "FROM unnest(list) e"
 SHARED_LISTS = [
     *("list || list", "array_cat(ARRAY[b], list)", "array_append(list, b)", "array_prepend(b, list)"),

@@ -9,6 +9,8 @@ from tests.sources.checksum_checks import read_table
 from tests.sources.postgres.values.test_source_type_operators import VALUES, compute_rows, plan_query
 from tests.sources.postgres.values.test_source_types import load_pairs
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 # Each of these is `a`.
 EXPRESSIONS = [
     *("list_zip([id], [a])[1][2]", "struct_values({y: 'y', x: a})[2]"),

@@ -13,6 +13,8 @@ from tests.engine.local_cluster import LocalCluster
 from tests.sources.checksum_checks import read_table
 from tests.sources.postgres.values.test_source_types import load_pairs
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 VALUES = {
     "bpchar": ["paid ", "paid", "zed", "ab  "],
     "citext": ["PAID", "paid", "Zed", "ab"],

@@ -11,6 +11,8 @@ from crossfeed.planner.references import parse_views
 from crossfeed.planner.sandbox import Sandbox
 from tests.sources.checksum_checks import read_table
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 DEFINITIONS = """
 CREATE EXTENSION citext; CREATE DOMAIN email AS citext; CREATE DOMAIN quantity AS numeric;
 CREATE TYPE stage AS ENUM ('new', 'shipped', 'delivered'); ALTER TYPE stage ADD VALUE 'paid' AFTER 'new'

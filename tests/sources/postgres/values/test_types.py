@@ -8,6 +8,8 @@ import pytest
 from crossfeed.model.errors import ConfigError, DataError, LogGapError
 from tests.sources.postgres.database import create_postgres_source
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 TYPE_DEFINITIONS = """
 CREATE EXTENSION hstore; CREATE TYPE mood AS ENUM ('sad', 'très bien'); CREATE TYPE pair AS (n int, m mood);
 CREATE DOMAIN amount AS numeric(6,2); CREATE DOMAIN price AS amount
