@@ -1,206 +1,182 @@
 """CPU time of the query mixes by family, on a generated view that changes between the queries.
 
-    python -m benchmarks.query_mixes --mix rich --rows 20000000 [--disable maintains_results] [--slowest 20]
+    python -m benchmarks.query_mixes --mix rich --rows 20000000 [--shards 4] [--disable uses_rollups]
+    python -m benchmarks.query_mixes --mix fair --rows 100000000 --peer-queries 300
 
-One process holds the store, the gateway and the client, so no source or worker runs. The rows and the changes
-have the test bed's distributions. A query's time is that of the gateway and its PostgreSQL, without applying.
+One process holds the store, the gateway, any query nodes and the client, so no source or worker runs.
+A query's time is that of all threads but the client's, without applying. With `--peer-queries`, that many of
+the queries also run without maintained results, and in DuckDB and ClickHouse on a sorted copy of the rows.
 """
 
 import random
 import tempfile
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
+from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NamedTuple
+from unittest import mock
 
 import numpy as np
 import psutil
-import pyarrow as pa
 import typer
 
-from crossfeed.model.plan import Expression, InputColumn, Output
-from crossfeed.model.schema import Column
-from crossfeed.model.stored_view import Dimension, StoredRelation, StoredView
-from crossfeed.model.types import get_arrow_type
+from benchmarks.generated_view import FAIR_TYPES, RICH_TYPES, VERSIONS_PER_SECOND, GeneratedView, build_size
+from benchmarks.query_peers import PEERS, export_rows
+from crossfeed.serving.scan import programs
 from crossfeed.serving.shortcuts import Shortcuts
-from crossfeed.serving.store.segments import MAX_SEGMENT_ROW_COUNT
-from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
 from crossfeed.serving.warmup import compile_serving_kernels
-from crossfeed.testbed.freight.tables import ORDERS, RATES, SHIPMENTS, TIERS, FreightSize
-from crossfeed.testbed.mixes import MIXES
-from tests.serving.gateway import Gateway, build_status
-
-VERSIONS_PER_SECOND, TIER_CHANGES_PER_SECOND, RATE_CHANGES_PER_SECOND = 4, 20, 0.1
-FAIR_TYPES = {
-    **{"order_id": "BIGINT", "customer_id": "BIGINT", "status": "VARCHAR"},
-    **{"created_at": "TIMESTAMP WITH TIME ZONE", "amount": "DECIMAL(12,2)"},
-    **{"shipment_id": "VARCHAR", "carrier_id": "BIGINT", "city": "VARCHAR"},
-}
-RICH_TYPES = FAIR_TYPES | {
-    **{"currency": "VARCHAR", "weight_kg": "DOUBLE", "item_count": "INTEGER", "is_express": "BOOLEAN"},
-    **{"due_date": "DATE", "reference": "VARCHAR", "note": "VARCHAR"},
-}
+from crossfeed.testbed.mixes import MIXES, Query
+from tests.serving.gateway import Gateway
+from tests.serving.shards import ShardedGateway
 
 
-def build_view(fact_types):
-    def build_dimension(name, key, column):
-        return Dimension(StoredRelation(name, 1, (Column(key, "BIGINT"), column)), "left", (key,), (key,))
+class Sample(NamedTuple):
+    """CPU milliseconds. The kernel's are part of the total, and so are the query nodes'."""
 
-    def build_output(name, sql_type, sql, *names):
-        return Output(Column(name, sql_type), Expression(sql, tuple(inputs[item] for item in names)))
-
-    tiers = build_dimension("tiers", "customer_id", tier := Column("tier", "VARCHAR"))
-    rates = build_dimension("rates", "carrier_id", rate := Column("rate", "DECIMAL(12,2)"))
-    fact = StoredRelation("fact", 2, tuple(Column(*item) for item in fact_types.items()))
-    columns = [*((0, column) for column in fact.columns), (1, tier), (2, rate)]
-    inputs = {column.name: InputColumn(index, column.name) for index, column in columns}
-    outputs = [build_output(column.name, column.type, "a0", column.name) for _, column in columns]
-    if fact_types is RICH_TYPES:
-        discount_sql = "CASE WHEN a0 = 'platinum' THEN 0.10 WHEN a0 = 'gold' THEN 0.05 ELSE 0 END"
-        outputs += [
-            build_output("cost", "DECIMAL(18,4)", "a0 * a1", "amount", "rate"),
-            build_output("item_weight_kg", "DOUBLE", "a0 / (a1 + 1)", "weight_kg", "item_count"),
-            build_output("discount", "DECIMAL(12,2)", discount_sql, "tier"),
-        ]
-    return StoredView(fact, tuple(outputs), (tiers, rates))
+    total: float
+    kernel: float
+    nodes: float
+    query: Query
 
 
-class GeneratedView:
-    """Publishes the view `freight` in `database`."""
+class QueryTimer:
+    """Runs queries on `connection`, with `change_count` changes of `view` after each `version_interval`."""
 
-    def __init__(self, database, size, fact_types, seed):
-        self._database, self._size, self._view = database, size, build_view(fact_types)
-        self._generator = np.random.default_rng(seed)
-        self._table = StoredTable(database.buffer_pool, self._view)
-        self._order_count, self._version = size.orders, 0
-        self._table.apply_delta(
-            self._build_dimension(TIERS, np.arange(size.tiers), False)
-            | self._build_dimension(RATES, np.arange(size.rates), False)
-        )
-        for start in range(0, size.orders, 8 * MAX_SEGMENT_ROW_COUNT):
-            ids = np.arange(start, min(start + 8 * MAX_SEGMENT_ROW_COUNT, size.orders))
-            self._table.load_fact_rows(map(self._build_orders, np.array_split(ids, 8)), len(ids))
-        self._publish_version({})
+    def __init__(self, connection, view, version_interval, change_count):
+        self._connection = connection
+        self._view = view
+        self._version_interval = version_interval
+        self._change_count = change_count
+        self._seconds = Counter()
 
-    def apply_changes(self, change_count):
-        """Insert 28% of `change_count` rows, and replace others with the load generator's skew."""
-        generator, order_count, size = self._generator, self._order_count, self._size
-        update_count = change_count * 72 // 100
-        ages = np.where(
-            generator.random(update_count) < 0.1,
-            generator.integers(order_count, size=update_count),
-            generator.exponential(order_count / 20, update_count).astype(np.int64),
-        )
-        ids = np.unique(order_count - 1 - ages[ages < order_count])
-        self._order_count += change_count - update_count
-        rows = self._build_orders(np.append(ids, np.arange(order_count, self._order_count)))
-        delta = {"fact": RelationDelta(rows[: len(ids)].select(["id0", "id1"]), [rows])}
-        for table, rate in (TIERS, TIER_CHANGES_PER_SECOND), (RATES, RATE_CHANGES_PER_SECOND):
-            if count := generator.poisson(rate / VERSIONS_PER_SECOND):
-                keys = np.unique(generator.integers(size.get_row_count(table.name), size=count))
-                delta |= self._build_dimension(table, keys, True)
-        self._publish_version(delta)
+    def measure_queries(self, queries):
+        samples = []
+        with ExitStack() as stack:
+            stack.enter_context(self._time_calls(programs, "run_program", "kernel"))
+            for node in self._view.nodes:
+                stack.enter_context(self._time_calls(node.server, "_execute_request", "nodes"))
+            for index, query in enumerate(queries):
+                for _ in range(
+                    int((index + 1) / self._version_interval) - int(index / self._version_interval)
+                ):
+                    self._view.apply_changes(self._change_count)
+                samples.append(self._measure_query(query))
+        return samples
 
-    def _publish_version(self, delta):
-        self._version += 1
-        self._table.apply_delta(delta)
-        self._database.publish_version(build_status(version=self._version), self._table.freeze_version())
+    def _measure_query(self, query):
+        self._seconds.clear()
+        started_at = time.process_time() - time.thread_time()
+        self._connection.execute(query.sql.encode())
+        seconds = time.process_time() - time.thread_time() - started_at
+        return Sample(1e3 * seconds, 1e3 * self._seconds["kernel"], 1e3 * self._seconds["nodes"], query)
 
-    def _render_rows(self, table, keys):
-        codes = table.generate_codes(self._generator, self._size, keys)
-        return self._size.map_orders(table.render_rows(keys, np.stack(codes, axis=1)))
+    def _time_calls(self, owner, name, part):
+        def call_function(*arguments):
+            started_at = time.thread_time()
+            result = function(*arguments)
+            seconds = time.thread_time() - started_at
+            self._seconds[part] += seconds
+            return result
 
-    def _build_orders(self, ids):
-        orders, has_shipment = self._render_rows(ORDERS, ids), ids * 2654435761 % 1009 < 303
-        shipments = self._render_rows(SHIPMENTS, ids[has_shipment]).rename_columns({"_id": "shipment_id"})
-        shipments = shipments.take(pa.array(np.cumsum(has_shipment) - 1, mask=~has_shipment))
-        columns = [
-            (orders if item.name in orders.column_names else shipments)[item.name]
-            for item in self._view.fact.columns
-        ]
-        return _build_rows(self._view.fact, [ids + 1, np.where(has_shipment, ids + 1, 0)], columns)
-
-    def _build_dimension(self, table, keys, replaces_rows):
-        [relation] = [item for item in self._view.relations if item.name == table.name]
-        rendered = self._render_rows(table, keys)
-        rows = _build_rows(relation, [keys], [rendered[item.name] for item in relation.columns])
-        return {table.name: RelationDelta(rows.select(["id0"]) if replaces_rows else None, [rows])}
-
-
-def _build_rows(relation, keys, arrays):
-    columns = {
-        f"c{index}": array.cast(get_arrow_type(column.type))
-        for index, (array, column) in enumerate(zip(arrays, relation.columns, strict=True))
-    }
-    return pa.table({f"id{index}": key for index, key in enumerate(keys)} | columns)
+        function = getattr(owner, name)
+        return mock.patch.object(owner, name, call_function)
 
 
 def read_child_cpu_seconds():
     return sum(sum(child.cpu_times()[:2]) for child in psutil.Process().children(recursive=True))
 
 
-def measure_query(connection, sql):
-    """Return the CPU milliseconds of all threads but the client's."""
-    started_at = time.process_time() - time.thread_time()
-    connection.execute(sql.encode())
-    return 1e3 * (time.process_time() - time.thread_time() - started_at)
+def group_by_family(queries):
+    indexes = defaultdict(list, all=list(range(len(queries))))
+    for index, query in enumerate(queries):
+        indexes[query.family].append(index)
+    return indexes
 
 
-def print_report(samples, postgres_milliseconds, slowest_count):
-    times_by_family = defaultdict(list)
-    for milliseconds, query in samples:
-        times_by_family["all"].append(milliseconds)
-        times_by_family[query.family].append(milliseconds)
-    print("| Family | Queries | Mean CPU, ms | p50 | p99 | Share of the CPU |\n" + "|---" * 6 + "|")
-    for family, times in sorted(times_by_family.items(), key=lambda item: -sum(item[1])):
-        cells = " | ".join(f"{value:.1f}" for value in (np.mean(times), *np.percentile(times, [50, 99])))
-        print(f"| {family} | {len(times)} | {cells} | {sum(times) / sum(times_by_family['all']):.0%} |")
-    print(f"\nPostgreSQL's analysis adds {postgres_milliseconds / len(samples):.2f} ms to the mean.")
-    for milliseconds, query in sorted(samples, reverse=True)[:slowest_count]:
-        print(f"{milliseconds:7.0f} ms: {query.sql}")
+def print_table(header, rows):
+    for cells in (header, ["---"] * len(header), *rows):
+        print("|", " | ".join(f"{cell:.1f}" if isinstance(cell, float) else str(cell) for cell in cells), "|")
 
 
-def measure_mix(connection, view, mix, generator, query_count, query_rate, change_rate):
-    samples = []
-    for index in range(query_count):
-        for _ in range(
-            int((index + 1) * VERSIONS_PER_SECOND / query_rate)
-            - int(index * VERSIONS_PER_SECOND / query_rate)
-        ):
-            view.apply_changes(change_rate // VERSIONS_PER_SECOND)
-        query = mix.generate_query(generator)
-        samples.append((measure_query(connection, query.sql), query))
-    return samples
+def print_report(samples, slowest_count):
+    times, rows = np.array([sample[:3] for sample in samples]), []
+    for family, indexes in group_by_family([sample.query for sample in samples]).items():
+        totals = times[indexes, 0]
+        share = f"{totals.sum() / times[:, 0].sum():.0%}"
+        rows.append(
+            [family, len(indexes), *times[indexes].mean(axis=0), *np.percentile(totals, [50, 99]), share]
+        )
+    header = ["Family", "Queries", "Mean CPU, ms", "In the kernel", "In query nodes", "p50", "p99", "Share"]
+    print_table(header, sorted(rows, key=lambda row: -row[1] * row[2]))
+    for total, kernel, nodes, query in sorted(samples, reverse=True)[:slowest_count]:
+        print(f"{total:5.0f} ms, kernel {kernel:.0f}, nodes {nodes:.0f}: {query.sql}")
 
 
-def build_size(row_count):
-    return FreightSize(row_count, row_count * 3 // 10, 1_000_000, 0.03, history_days=2300)
+def print_comparison(queries, times_by_system):
+    """A time is NaN for a query that its system refuses. Means are over those that all have answered."""
+    times, rows = np.array(list(times_by_system.values())).T, []
+    for family, indexes in group_by_family(queries).items():
+        answered = times[indexes][~np.isnan(times[indexes]).any(axis=1)]
+        if len(answered):
+            means = answered.mean(axis=0)
+            rows.append([family, f"{len(answered)} of {len(indexes)}", *means, means[2:].min() / means[0]])
+    print_table(["Family", "Queries", *times_by_system, "Better peer / Crossfeed"], rows)
 
 
 def main(
     mix: Annotated[list[str], typer.Option(default_factory=lambda: ["fair"])],
     disable: Annotated[list[str], typer.Option(default_factory=list, help="a field of Shortcuts")],
     rows: int = 10_000_000,
+    history_days: int = 2300,
+    shards: Annotated[int, typer.Option(help="the number of query nodes")] = 0,
     queries: int = 2000,
     warm_up_queries: int = 2000,
+    peer_queries: int = 0,
     query_rate: Annotated[float, typer.Option(help="simulated queries a second")] = 400,
     change_rate: Annotated[int, typer.Option(help="simulated changes a second")] = 50_000,
     slowest: Annotated[int, typer.Option(help="how many queries to print")] = 0,
     seed: int = 1,
 ):
-    size = build_size(rows)
-    with tempfile.TemporaryDirectory() as directory, Gateway(Path(directory), threads=1) as gateway:
-        gateway.context.shortcuts = Shortcuts(**dict.fromkeys(disable, False))
-        compile_serving_kernels(gateway.database)
-        view = GeneratedView(gateway.database, size, FAIR_TYPES if mix == ["fair"] else RICH_TYPES, seed)
-        with gateway.connect() as connection:
-            for name in mix:
-                arguments = (connection, view, MIXES[name](size, seed), random.Random(seed))
-                measure_mix(*arguments, warm_up_queries, query_rate, change_rate)
-                started_at = read_child_cpu_seconds()
-                samples = measure_mix(*arguments, queries, query_rate, change_rate)
-                print(f"\nThe {name} mix:\n")
-                print_report(samples, 1e3 * (read_child_cpu_seconds() - started_at), slowest)
+    if shards and peer_queries:
+        raise typer.BadParameter("--peer-queries needs --shards 0")
+    size, shortcuts = build_size(rows, history_days), Shortcuts(**dict.fromkeys(disable, False))
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        gateway = ShardedGateway(directory, shards, threads=1) if shards else Gateway(directory, threads=1)
+        compile_serving_kernels(stack.enter_context(gateway).database)
+        types = FAIR_TYPES if mix == ["fair"] else RICH_TYPES
+        view = GeneratedView(gateway.database, size, types, seed, gateway.nodes if shards else ())
+        connection = stack.enter_context(gateway.connect())
+        timer = QueryTimer(
+            connection, view, query_rate / VERSIONS_PER_SECOND, change_rate // VERSIONS_PER_SECOND
+        )
+        comparisons = {}
+        for name in mix:
+            gateway.context.shortcuts = shortcuts
+            generate_query, generator = MIXES[name](size, seed).generate_query, random.Random(seed)
+            timer.measure_queries(generate_query(generator) for _ in range(warm_up_queries))
+            started_at = read_child_cpu_seconds()
+            samples = timer.measure_queries(generate_query(generator) for _ in range(queries))
+            print(f"\nThe {name} mix:\n")
+            print_report(samples, slowest)
+            milliseconds = 1e3 * (read_child_cpu_seconds() - started_at) / queries
+            print(f"\nPostgreSQL's analysis adds {milliseconds:.2f} ms to the mean.", flush=True)
+            if compared := [sample.query for sample in samples[:peer_queries]]:
+                gateway.context.shortcuts = replace(shortcuts, maintains_results=False)
+                unmaintained = [sample.total for sample in timer.measure_queries(compared)]
+                times = {"Crossfeed": [sample.total for sample in samples[:peer_queries]]}
+                comparisons[name] = (compared, times | {"Without maintained results": unmaintained})
+        if comparisons:
+            export_rows(gateway.database, path := directory / "freight.parquet")
+            for peer_name, open_peer in PEERS.items():
+                with open_peer(path) as measure_query:
+                    for compared, times in comparisons.values():
+                        times[peer_name] = [measure_query(query.sql) for query in compared]
+        for name, comparison in comparisons.items():
+            print(f"\nMean CPU milliseconds of the {name} mix:\n")
+            print_comparison(*comparison)
 
 
 if __name__ == "__main__":

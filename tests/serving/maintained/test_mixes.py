@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from benchmarks.query_mixes import RICH_TYPES, GeneratedView, build_size
+from benchmarks.generated_view import RICH_TYPES, GeneratedView, build_size
 from crossfeed.serving.shortcuts import Shortcuts
 from crossfeed.serving.sql.result_cache import ResultCache
 from crossfeed.testbed.checks.answers import are_rows_equal
