@@ -21,6 +21,8 @@ class Shortcuts:
         uses_rollups: Also keeps groups by day and by filtered columns, for scans with other literals.
         uses_change_log: Updates those groups from a log of the changed rows, and a repeat without planning
             its scan. See journal/decisions/serving/change-log.md.
+        searches_top_groups: Computes only the groups that can be within a LIMIT, if there are very many. See
+            journal/decisions/serving/top-groups.md.
     """
 
     pushes_down: bool = True
@@ -32,3 +34,4 @@ class Shortcuts:
     maintains_results: bool = True
     uses_rollups: bool = True
     uses_change_log: bool = True
+    searches_top_groups: bool = True

@@ -4,11 +4,13 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import widen_decimals
 from crossfeed.serving.planning.plan import MergedColumn
+from crossfeed.serving.store.words import NULL_WORD, encode_words
 from crossfeed.serving.wire.encoding import format_decimals
 
 MAX_ROW_COUNT = 20_000
@@ -97,6 +99,13 @@ def sort_rows(columns: Mapping[str, pa.Array], order: Sequence[SortKey]) -> pa.A
         keys.append((values, "descending" if is_descending else "ascending"))
     batch = pa.record_batch({str(index): values for index, (values, _) in enumerate(keys)})
     return pc.sort_indices(batch, [(str(index), direction) for index, (_, direction) in enumerate(keys)])
+
+
+def convert_to_floats(values: pa.Array) -> np.ndarray:
+    """Return approximations of numbers, and 0 for NULL."""
+    if (words := encode_words(values) if pa.types.is_decimal(values.type) else None) is None:
+        return values.cast(pa.float64(), safe=False).fill_null(0).to_numpy()
+    return np.where(words == NULL_WORD, 0, words) / 10.0**values.type.scale  # Arrow's cast is slower.
 
 
 def normalize_type(values: pa.Array) -> pa.Array:

@@ -16,9 +16,16 @@ from crossfeed.model.types import quote_identifier
 from crossfeed.serving.planning.partial_aggregates import (
     DUPLICATE_INSENSITIVE_AGGREGATES,
     needs_summaries,
-    split_call,
+    split_typed_call,
 )
-from crossfeed.serving.planning.plan import AggregateCall, Decision, MergedColumn, SortValue
+from crossfeed.serving.planning.plan import (
+    AggregateCall,
+    Decision,
+    GroupOrder,
+    MergedColumn,
+    SortValue,
+    TopGroups,
+)
 from crossfeed.serving.planning.reductions import ReducingEmitter
 from crossfeed.serving.planning.rules import get_only_view, is_view, list_leaves
 from crossfeed.serving.planning.scan_emitter import PlannedScan
@@ -28,7 +35,9 @@ from crossfeed.serving.sql.analysis.traversal import find_input_aliases, is_row_
 from crossfeed.serving.sql.emitter.queries import LateSql
 from crossfeed.serving.sql.emitter.rows import Grouping, Rows
 from crossfeed.serving.sql.values.calls import SortItem
+from crossfeed.serving.sql.values.comparison import build_sort_key
 from crossfeed.serving.sql.values.expression import Expression
+from crossfeed.serving.wire.pg_types import NUMERIC
 
 _MergeFunction = Literal["key", "count", "sum", "min", "max"]
 _MERGE_FUNCTIONS: dict[str, _MergeFunction] = {
@@ -38,6 +47,17 @@ _MERGE_FUNCTIONS: dict[str, _MergeFunction] = {
     "min": "min",
     "max": "max",
 }
+# By PostgreSQL's aggregate: the calls from which its templates compute it, if those have no other effect.
+_RANKED_CALL_NAMES: dict[str, list[tuple[str, ...]]] = {
+    "count": [("count",), ("count_star",)],
+    "sum": [("sum",), ("bool_and", "sum")],
+    "avg": [("count", "sum"), ("avg",)],
+    "min": [("min",)],
+    "max": [("max",)],
+    "percentile_cont": [("quantile_cont",)],
+    "percentile_disc": [("quantile_disc",)],
+}
+_MAX_TOP_GROUP_COUNT = 10_000
 
 
 class GroupingEmitter(ReducingEmitter):
@@ -73,6 +93,7 @@ class GroupingEmitter(ReducingEmitter):
                     and select.grouping_sets is None
                     and not grouping.masks
                 )
+                columns = {grouping.names_by_sql[sql]: item for sql, item in (keys | calls).items()}
                 if is_whole and self._options.placement != "several shards":
                     scan.request = replace(
                         scan.request,
@@ -81,17 +102,19 @@ class GroupingEmitter(ReducingEmitter):
                         aggregates=tuple(calls.values()),
                     )
                     scan.column_names = [grouping.names_by_sql[sql] for sql in (*keys, *calls)]
-                    scan.step.decision = ("group", source.alias)
+                    scan.step.decision, scan.group_columns = ("group", source.alias), columns
                     return self._format_scan(scan, grouping.alias)
                 summary = (
                     self._decide("summarize", source.alias)
-                    if is_whole and needs_summaries([*calls.values()])
+                    if is_whole and needs_summaries([*calls.values()], is_typed=True)
                     else None
                 )
                 if merged := self._push_partial_groups(scan, grouping, keys, calls, summary, format_clauses):
                     scan.request = replace(
                         scan.request, has_extra_rows=len(leaves) > 1 or bool(select.condition)
                     )
+                    if is_whole and set(scan.request.values) == set(keys.values()):
+                        scan.group_columns = columns
                     return super()._format_groups(merged, select, format_clauses)
         return super()._format_groups(grouping, select, format_clauses)
 
@@ -134,7 +157,9 @@ class GroupingEmitter(ReducingEmitter):
         for sql, aggregate in grouping.aggregates.items():
             call = calls.get(sql)
             if call and (
-                split := ("max({})", (call,)) if summary_decision and call.is_summarized else split_call(call)
+                split := ("max({})", (call,))
+                if summary_decision and call.is_summarized
+                else split_typed_call(call)
             ):
                 merged_sql[sql] = split[0].format(*map(add_column, split[1]))
             elif not (aggregate.is_distinct or aggregate.name in DUPLICATE_INSENSITIVE_AGGREGATES):
@@ -170,8 +195,10 @@ class GroupingEmitter(ReducingEmitter):
         breaks_ties: bool,
         inputs: Sequence[Expression] | None,
     ) -> Rows:
-        """Let the scan omit the rows after the limit."""
+        """Let the scan omit the rows or the groups after the limit."""
         table, keys = get_only_view(select), [key.value for key in select.order]
+        if table and select.group_alias and self._decide("top", table.alias):
+            self._push_top_groups(select, self._scans_by_alias[table.alias], select.group_alias)
         has_clauses = select.condition or select.group_alias or select.distinct_keys or select.window_calls
         is_plain = self._options.pushes_down and not (has_clauses or select.has_ties or select.set_call_count)
         window = self._find_row_window(select) if table and is_plain else None
@@ -184,6 +211,49 @@ class GroupingEmitter(ReducingEmitter):
                 order += (SortValue(InputColumn(0, name), False, False),)
             scan.request = replace(scan.request, order=order, limit=window.stop)
         return super()._apply_modifiers(select, nodes, rows, breaks_ties, inputs)
+
+    def _push_top_groups(self, select: tree.Select, scan: PlannedScan, alias: str) -> None:
+        request = scan.request
+        if select.having or select.distinct_keys or select.window_calls or select.set_call_count:
+            return
+        if not (scan.group_columns and request.values and request.table_number is None):
+            return
+        if not ((window := self._find_row_window(select)) and 0 < (window.stop or 0) <= _MAX_TOP_GROUP_COUNT):
+            return
+        order: list[GroupOrder] = []
+        for node, is_descending, has_nulls_first in select.order[: select.tie_key_count]:
+            indexes = self._find_sorted_columns(node, scan, alias)
+            if not indexes or (order and request.get_aggregate(indexes[0])):
+                break
+            order.append(GroupOrder(indexes[0], is_descending, has_nulls_first, *indexes[1:]))
+        if order:
+            scan.request = replace(request, top=TopGroups(tuple(order), window.stop))
+
+    def _find_sorted_columns(self, node: tree.Scalar, scan: PlannedScan, alias: str) -> list[int]:
+        """Return the column of the scan's result that sorts like `node`, or a sum and its count."""
+        columns, value = [*scan.request.values, *scan.request.aggregates], self._emitted_values[node]
+        if isinstance(node, tree.ColumnReference) and node.alias == alias:
+            key = self.nodes.build_value(build_sort_key(value), alias)
+            item = scan.group_columns.get(key.name) if isinstance(key, InputColumn) else None
+            return [columns.index(item)] if item in scan.request.values else []
+        if not (isinstance(node, tree.Aggregate) and node.group_alias == alias):
+            return []
+        items = (scan.group_columns[name] for name in self.nodes.list_column_names(value.sql, alias))
+        calls = sorted(
+            (item for item in items if isinstance(item, AggregateCall)), key=lambda item: item.name
+        )
+        names = tuple(call.name for call in calls)
+        if names not in _RANKED_CALL_NAMES.get(function_name := node.call.function.name, ()):
+            return []
+        if node.is_distinct and function_name != "count":
+            return []
+        if function_name == "sum" and value.type is NUMERIC and not value.precision:
+            return []
+        if calls[0] not in columns and (split := split_typed_call(calls[0])):
+            calls = list(split[1])
+        else:  # The sum comes first.
+            calls = calls[::-1] if function_name == "avg" else calls[-1:]
+        return [columns.index(call) for call in calls] if all(call in columns for call in calls) else []
 
     def _find_row_window(self, select: tree.Select) -> slice | None:
         """Return the rows that OFFSET and LIMIT keep, if each is absent or a valid constant."""

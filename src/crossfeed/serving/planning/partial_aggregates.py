@@ -28,6 +28,17 @@ _STATE_AGGREGATES = {
 _EXTREMA = dict.fromkeys(("arg_max", "argmax", "max_by"), "max") | dict.fromkeys(
     ("arg_min", "argmin", "min_by"), "min"
 )
+VARIANCE_FORMS = {
+    **{"variance": (1, False), "var_samp": (1, False), "var_pop": (0, False)},
+    **{"stddev": (1, True), "stddev_samp": (1, True), "stddev_pop": (0, True)},
+}
+"""What to subtract from the count, and whether to take the root."""
+# The fields are a part's sum, its count and its variance. The second term is the spread between the parts.
+_MEAN_TEMPLATE = "sum({0}) / sum({1})"
+_SPREAD_TEMPLATE = (
+    "(sum({1} * {2}) + invoke(lambda parts, mean: list_sum(list_transform(parts, lambda part: "
+    f"part[2] * pow(part[1] / part[2] - mean, 2))), list([{{0}}, {{1}}]), {_MEAN_TEMPLATE}))"
+)
 
 
 def split_call(call: AggregateCall) -> tuple[str, tuple[AggregateCall, ...]] | None:
@@ -50,9 +61,25 @@ def split_call(call: AggregateCall) -> tuple[str, tuple[AggregateCall, ...]] | N
     return None
 
 
-def needs_summaries(calls: Sequence[AggregateCall]) -> bool:
+def split_typed_call(call: AggregateCall) -> tuple[str, tuple[AggregateCall, ...]] | None:
+    """Like `split_call`. In a typed plan, only floats have these calls, and the kernel has their parts."""
+    if call.is_distinct or call.order or call.name not in ("avg", *VARIANCE_FORMS):
+        return split_call(call)
+    parts = tuple(msgspec.structs.replace(call, name=name) for name in ("sum", "count", "var_pop"))
+    if call.name == "avg":
+        return f"({_MEAN_TEMPLATE})", parts[:2]
+    correction, is_root = VARIANCE_FORMS[call.name]
+    variance = f"({_SPREAD_TEMPLATE} / nullif(greatest(sum({{1}}) - {correction}, 0), 0))"
+    return f"sqrt({variance})" if is_root else variance, parts
+
+
+def needs_summaries(calls: Sequence[AggregateCall], is_typed: bool = False) -> bool:
     """Return whether shards can compute all of `calls`, and some only as summaries."""
-    others = [call for call in calls if not call.is_summarized]
-    return len(others) < len(calls) and all(
-        call.name in _MERGE_TEMPLATES and split_call(call) for call in others
+    splits = [
+        (split_typed_call if is_typed else split_call)(call) for call in calls if not call.is_summarized
+    ]
+    return len(splits) < len(calls) and all(
+        split
+        and all(part.name in (*_MERGE_TEMPLATES, "var_pop") and not part.exports_state for part in split[1])
+        for split in splits
     )

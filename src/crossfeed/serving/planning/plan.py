@@ -13,6 +13,8 @@ from crossfeed.serving.scan.requests import Value
 PLACEHOLDER_PREFIX = f"p{secrets.token_hex(12)}_"
 """Clients cannot know it, since every placeholder is replaced before DuckDB binds or runs anything."""
 
+MANY_GROUPS_STATE = "CF102"
+
 Decision = tuple[str, int | str]
 """An optimization, and the number or the alias of the node to which it applies."""
 
@@ -56,6 +58,22 @@ class AggregateCall(msgspec.Struct, frozen=True):
         return f"{sql} EXPORT_STATE" if self.exports_state else sql
 
 
+class GroupOrder(msgspec.Struct, frozen=True):
+    """Sorts groups by the result's column `index`. An average is that divided by the column `count_index`."""
+
+    index: int
+    is_descending: bool
+    has_nulls_first: bool
+    count_index: int | None = None
+
+
+class TopGroups(msgspec.Struct, frozen=True):
+    """The first `row_count` groups of all shards, and their ties. Only `order[0]` can be an aggregate."""
+
+    order: tuple[GroupOrder, ...]
+    row_count: int
+
+
 class ScanRequest(msgspec.Struct, frozen=True):
     """`SELECT values, aggregates FROM view WHERE conditions`. A column of a value is an output of the view.
 
@@ -67,6 +85,9 @@ class ScanRequest(msgspec.Struct, frozen=True):
         limit: Only the first rows by `order` are needed. Others may be returned too.
         has_extra_rows: The query may discard some of the rows, so an error in one is not yet the query's.
         table_number: Identifies the rows in the earlier `JoinRequest`s, which may have removed some.
+        top: Only these groups are needed. Others may be returned too, with all their parts.
+        candidates: The 64-bit hashes of the only groups to return. See `group_search`.
+        max_group_count: The scan fails with `MANY_GROUPS_STATE` if it may have more groups.
     """
 
     view_name: str
@@ -78,6 +99,17 @@ class ScanRequest(msgspec.Struct, frozen=True):
     limit: int | None = None
     has_extra_rows: bool = False
     table_number: int | None = None
+    top: TopGroups | None = None
+    candidates: bytes | None = None
+    max_group_count: int | None = None
+
+    def get_aggregate(self, column_index: int) -> AggregateCall | None:
+        """Return the call that a column of the result has, or None for one of `values`."""
+        return self.aggregates[column_index - len(self.values)] if column_index >= len(self.values) else None
+
+    def counts_key(self, call: AggregateCall) -> bool:
+        """Return whether `call` counts the distinct values of a group key, of which a group has 0 or 1."""
+        return call.is_distinct and not call.filter and call.arguments[0] in self.values
 
     def format_select(self, table_sql: str, format_operand: FormatValue = format_value) -> str:
         """The columns are `c0`, `c1` and so on. There is at least one."""
@@ -108,6 +140,23 @@ def format_order(order: tuple[SortValue, ...], format_operand: FormatValue) -> s
         for item in order
     )
     return f" ORDER BY {items}" if items else ""
+
+
+Threshold = tuple[int | float | bytes | None, ...]
+"""A prefix of a group's sort keys: words or strings. The last may be a float, rounded to the worse side."""
+
+
+class CandidateRequest(msgspec.Struct, frozen=True):
+    """The hashes of a shard's groups that are not among `scan.candidates`, and that may reach `threshold`.
+
+    If there are more than `max_count`, or no `threshold`, the result may have only the likeliest. It then
+    also has a NULL.
+    """
+
+    scan: ScanRequest
+    threshold: Threshold | None
+    max_count: int
+    kind: Literal["candidates"] = "candidates"
 
 
 class EvaluationRequest(msgspec.Struct, frozen=True):
@@ -146,7 +195,7 @@ class JoinRequest(msgspec.Struct, frozen=True):
     kind: Literal["join"] = "join"
 
 
-Request = ScanRequest | EvaluationRequest | JoinRequest
+Request = ScanRequest | CandidateRequest | EvaluationRequest | JoinRequest
 
 
 class QueryStep(NamedTuple):

@@ -11,6 +11,7 @@ import pyarrow as pa
 from duckdb._seam import submit
 from duckdb._sources import ArrowStreamSource
 
+from crossfeed.model.plan import InputColumn
 from crossfeed.model.private_database import set_range_joins
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier, quote_literal
@@ -19,8 +20,10 @@ from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.array_functions import MAX_ROW_COUNT
 from crossfeed.serving.planning.carried_values import build_carried_value, build_restored_value, is_carried
 from crossfeed.serving.planning.finishing import compile_finish, evaluate_values
+from crossfeed.serving.planning.group_search import GroupSearch
 from crossfeed.serving.planning.placeholders import replace_placeholders
 from crossfeed.serving.planning.plan import (
+    CandidateRequest,
     Decision,
     EvaluationRequest,
     Finish,
@@ -33,7 +36,9 @@ from crossfeed.serving.planning.plan import (
 from crossfeed.serving.planning.planner import QueryPlanner
 from crossfeed.serving.planning.top_groups import MIN_GROUP_COUNT, match_top_groups
 from crossfeed.serving.scan.requests import Value
+from crossfeed.serving.shortcuts import Shortcuts
 from crossfeed.serving.sql.functions import FunctionClasses
+from crossfeed.serving.store.stored_table import TableVersion
 
 MAX_KEY_COUNT = 10_000
 _MAX_CONSTANT_LENGTH = 2**20
@@ -81,6 +86,7 @@ class PlanRunner(ABC):
     """
 
     explains = False
+    shortcuts = Shortcuts()
 
     def __init__(
         self,
@@ -165,6 +171,28 @@ class PlanRunner(ABC):
     def _run_scan(self, request: ScanRequest) -> str | None:
         """Return a SELECT of the result, or None to decline anything but the plain columns of a view."""
 
+    @abstractmethod
+    def _list_candidates(self, request: CandidateRequest) -> pa.Array | None:
+        """Return the results of all shards that this runner reads, or None to decline."""
+
+    @abstractmethod
+    def _run_top_groups(self, request: ScanRequest) -> str | None:
+        """Like `_run_scan`, for a request with `top`."""
+
+    def _search_groups(
+        self, request: ScanRequest, version: TableVersion, time_zone: str, shard_count: int
+    ) -> str | None:
+        if not (version.results and self.shortcuts.searches_top_groups):
+            return self._run_scan(request)
+        functions = (self._run_scan, self._read_columns, self._list_candidates)
+        return GroupSearch(request, time_zone, shard_count, version.results, *functions).run_request()
+
+    def _read_columns(self, scan_sql: str) -> list[pa.Array] | None:
+        if scan_sql not in self._direct_results:
+            return None
+        rows, outputs = self._direct_results[scan_sql]
+        return evaluate_values(outputs, combine_batches(rows.to_batches(), rows.schema))
+
     def _reduce_tables(self, request: JoinRequest) -> None:
         """Only plans for local views have such a step."""
         raise NotImplementedError
@@ -205,11 +233,21 @@ class PlanRunner(ABC):
             self._reduce_tables(request)
             return ""
         if request not in self._results:
-            text = (
-                self._run_scan(request) if isinstance(request, ScanRequest) else self._evaluate_query(request)
-            )
+            if isinstance(request, ScanRequest):
+                text = self._run_top_groups(request) if request.top else self._run_scan(request)
+            elif isinstance(request, CandidateRequest):
+                text = self._register_candidates(request)
+            else:
+                text = self._evaluate_query(request)
             self._results[request] = text and f"({text})"
         return self._results[request]
+
+    def _register_candidates(self, request: CandidateRequest) -> str | None:
+        if (hashes := self._list_candidates(request)) is None:
+            return None
+        sql = f"SELECT c0 FROM {self._register_table(table := pa.table({'c0': hashes}))}"
+        self._direct_results[sql] = (table, [InputColumn(0, "c0")])
+        return sql
 
     def _evaluate_query(self, request: EvaluationRequest) -> str | None:
         columns = self._bind_query(request.sql)
@@ -271,9 +309,13 @@ def _read_small_result(rows: Any, limit: int | None) -> pa.RecordBatch | None:
             return None
         if row_count == limit:
             break
+    return combine_batches(batches, rows.schema)
+
+
+def combine_batches(batches: Sequence[pa.RecordBatch], schema: pa.Schema) -> pa.RecordBatch:
     if len(batches) == 1:
         return batches[0]
-    return pa.concat_batches(batches or [pa.RecordBatch.from_pylist([], rows.schema)])
+    return pa.concat_batches(batches or [pa.RecordBatch.from_pylist([], schema)])
 
 
 class _CountedSource(ArrowStreamSource):

@@ -10,7 +10,14 @@ import msgspec
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.planning.lowering import NodeEmitter
-from crossfeed.serving.planning.plan import Decision, EvaluationRequest, MergedColumn, Placement, ScanRequest
+from crossfeed.serving.planning.plan import (
+    AggregateCall,
+    Decision,
+    EvaluationRequest,
+    MergedColumn,
+    Placement,
+    ScanRequest,
+)
 from crossfeed.serving.planning.steps import PendingStep, StepList
 from crossfeed.serving.scan.requests import Value
 from crossfeed.serving.sql.analysis import tree
@@ -49,6 +56,7 @@ class PlannedScan:
         request: Lacks the conditions. It has no values while it returns rows.
         column_names: Of the request's result, once they are known.
         merge: How to merge its partial groups, if each aggregate is one that Arrow can.
+        group_columns: If the scan's groups are its SELECT's, their keys and calls by the SELECT's column.
         is_complete: Its conditions are final, so that it can reduce the scans of correlated subqueries.
     """
 
@@ -59,6 +67,7 @@ class PlannedScan:
     request: ScanRequest
     column_names: list[str] = field(default_factory=list)
     merge: tuple[MergedColumn, ...] = ()
+    group_columns: Mapping[str, Value | AggregateCall] = field(default_factory=dict)
     is_complete: bool = False
     step: PendingStep = field(init=False)
 

@@ -62,7 +62,8 @@ def compute_groups(
         return filter_groups(pa.table(arrays, [get_data_name(index) for index in range(len(arrays))]))
 
     keeps_values = any(item.function not in ("count", "sum", "min", "max") for item in aggregates)
-    state_count = plan.max_row_count if keeps_values else combine_operands(key_operands).maximum
+    group_count = min(combine_operands(key_operands).maximum, plan.max_group_count)
+    state_count = plan.max_row_count if keeps_values else group_count
     with (
         plan.reserve_memory() if min(state_count, plan.max_row_count) > _LARGE_STATE_COUNT else nullcontext()
     ):

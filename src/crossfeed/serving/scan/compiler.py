@@ -16,6 +16,7 @@ import pyarrow.compute as pc
 from crossfeed.columnar.arrays import compare_arrays
 from crossfeed.model.plan import InputColumn
 from crossfeed.serving.scan.evaluation import Evaluator, list_columns
+from crossfeed.serving.scan.group_hashes import apply_kernel_operator
 from crossfeed.serving.scan.kernel import BUCKET_MICROSECONDS, Opcode, build_word_set
 from crossfeed.serving.scan.lowering import can_split_range, nest_branches, split_range
 from crossfeed.serving.scan.operands import (
@@ -28,7 +29,7 @@ from crossfeed.serving.scan.operands import (
 )
 from crossfeed.serving.scan.operators import apply_operator
 from crossfeed.serving.scan.ranges import MIRRORED_OPERATORS, find_members, find_word_range, parse_words
-from crossfeed.serving.scan.requests import Call, Value
+from crossfeed.serving.scan.requests import KERNEL_OPERATORS, Call, Value
 from crossfeed.serving.scan.text_search import TextSearch
 from crossfeed.serving.store.segments import ColumnSegment, WordChunk
 from crossfeed.serving.store.stored_table import TableVersion
@@ -91,7 +92,12 @@ class Compiler:
         if value not in self._keys:
             self._keys[value] = operand = self.compile_value(value)
             is_sparse = operand.domain_size > _SMALL_TABLE_LENGTH or operand.sql_type == "DOUBLE"
-            if isinstance(value, Call) and operand.dictionary is None and is_sparse:
+            if (
+                isinstance(value, Call)
+                and value.operator != "HASH"
+                and operand.dictionary is None
+                and is_sparse
+            ):
                 with suppress(UnsupportedError, duckdb.Error):
                     coded = self._tabulate_call(value, self._list_small_inputs(value))
                     if coded.domain_size < operand.domain_size or operand.sql_type == "DOUBLE":
@@ -140,6 +146,8 @@ class Compiler:
         return Operand(Opcode.LOAD, (), (index, 0), sql_type, minimum, maximum, is_nullable, dictionary)
 
     def _compile_call(self, call: Call) -> Operand:
+        if call.operator in KERNEL_OPERATORS:
+            return apply_kernel_operator(call, list(map(self.compile_value, call.arguments)))
         if not (columns := list_columns([call])):
             bounds = (
                 call.sql_type

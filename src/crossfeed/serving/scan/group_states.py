@@ -98,7 +98,8 @@ class GroupStates:
         """Without keys, there is a group even if there is no row. Raises UnsupportedError."""
         plan, state_count, width = self.plan, self.group.maximum + 2, self._ends[2]
         byte_count = 8 * state_count * width
-        max_bytes = min(max(32 * plan.max_row_count, _SMALL_STATE_BYTES), _MAX_INDEXED_STATE_BYTES)
+        bytes_per_row = 1 if 16 * plan.max_group_count < state_count else 32
+        max_bytes = min(max(bytes_per_row * plan.max_row_count, _SMALL_STATE_BYTES), _MAX_INDEXED_STATE_BYTES)
         if has_keys and byte_count > min(max_bytes, plan.context.max_state_bytes):
             self._compute_hashed_states(width + 1)
             return

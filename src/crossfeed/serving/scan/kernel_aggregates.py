@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from crossfeed.model.deltas import get_data_name
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.types import get_carried_type
+from crossfeed.serving.planning.partial_aggregates import VARIANCE_FORMS
 from crossfeed.serving.planning.plan import AggregateCall, format_value
 from crossfeed.serving.planning.values import build_choice, escape_braces
 from crossfeed.serving.scan.guards import split_guards
@@ -21,11 +22,6 @@ from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.scan.values import ViewBinder
 
 _FRACTION = re.compile(r"(?:CAST\(')?(0?\.\d+|[01](?:\.0*)?)(?:' AS DOUBLE\))?")
-# What to subtract from the count, and whether to take the root.
-_VARIANCE_FORMS = {
-    **{"variance": (1, False), "var_samp": (1, False), "var_pop": (0, False)},
-    **{"stddev": (1, True), "stddev_samp": (1, True), "stddev_pop": (0, True)},
-}
 _MIN_SPREAD_SHARE = 1e-3
 _MIN_SQUARE_SUM = 1e-200
 
@@ -91,7 +87,7 @@ class AggregateLowering:
                 total = self.add_aggregate(Aggregate("sum", argument))
                 count = self.add_aggregate(Aggregate("count", argument))
                 return Call("({0} / {1})", (build_cast(total, "DOUBLE"), count), "/")
-            case name if name in _VARIANCE_FORMS and sql_type == "DOUBLE":
+            case name if name in VARIANCE_FORMS and sql_type == "DOUBLE":
                 square = Call("({0} * {1})", (argument, argument), "*", sql_type="DOUBLE")
                 sums = (Aggregate("count", argument), Aggregate("sum", argument), Aggregate("sum", square))
                 self._variances.append((name, list(map(self.add_aggregate, sums))))
@@ -167,7 +163,7 @@ def _apply_filter(value: Value, condition: Value | None, sql_type: str) -> Value
 
 def _compute_variances(name: str, counts: np.ndarray, sums: np.ndarray, squares: np.ndarray) -> pa.Array:
     """Raises UnsupportedError if the subtraction cancels over three digits. DuckDB's does not."""
-    correction, is_root = _VARIANCE_FORMS[name]
+    correction, is_root = VARIANCE_FORMS[name]
     with np.errstate(all="ignore"):
         spreads = np.where(counts > 1, squares - sums * (sums / counts), 0)
         is_precise = (

@@ -38,7 +38,7 @@ def compute_in_ranges(
     group = combine_operands(keys)
     if (
         plan.max_row_count < 2 * _MIN_RANGE_ROW_COUNT
-        or group.maximum * state_bytes <= _MAX_UNSPLIT_STATE_BYTES
+        or min(group.maximum, plan.max_group_count) * state_bytes <= _MAX_UNSPLIT_STATE_BYTES
     ):
         return compute(plan, keys)
     sample, stride = plan.sample_blocks(_SAMPLED_BLOCK_COUNT)

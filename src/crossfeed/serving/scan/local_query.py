@@ -15,8 +15,17 @@ from crossfeed.model.types import get_carried_type
 from crossfeed.serving.errors import SqlError, translate_query_errors
 from crossfeed.serving.maintained.repeats import RepeatedScan
 from crossfeed.serving.maintained.results import MaintainedScan
-from crossfeed.serving.planning.plan import JoinedRows, JoinRequest, ScanRequest, format_value
+from crossfeed.serving.planning.plan import (
+    MANY_GROUPS_STATE,
+    CandidateRequest,
+    JoinedRows,
+    JoinRequest,
+    ScanRequest,
+    format_value,
+)
 from crossfeed.serving.planning.runner import PlanRunner
+from crossfeed.serving.scan.candidates import list_candidates
+from crossfeed.serving.scan.group_hashes import build_hash_test
 from crossfeed.serving.scan.joins import JoinReducer
 from crossfeed.serving.scan.kernel_aggregates import AggregateLowering, build_cast, build_result_column
 from crossfeed.serving.scan.operands import UnsupportedError
@@ -24,7 +33,6 @@ from crossfeed.serving.scan.plan import ScanContext
 from crossfeed.serving.scan.requests import Aggregate, Call, TopRows, Value
 from crossfeed.serving.scan.rows import RowStream
 from crossfeed.serving.scan.view_scan import ViewScan
-from crossfeed.serving.shortcuts import Shortcuts
 from crossfeed.serving.sql.functions import FunctionClasses
 from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.store.stored_table import TableVersion
@@ -51,10 +59,11 @@ class LocalQuery(PlanRunner):
 
     Attributes:
         returns_summaries: Makes distinct counts and quantiles return `summaries`, which only the kernel can.
+        shard_count: Of the view, if the query is a fragment.
     """
 
     returns_summaries = False
-    shortcuts = Shortcuts()
+    shard_count = 1
     _method = "aggregated by the kernel"
 
     def __init__(
@@ -91,10 +100,28 @@ class LocalQuery(PlanRunner):
     def _reduce_tables(self, request: JoinRequest) -> None:
         self._reducer.reduce_tables(request)
 
+    def _run_top_groups(self, request: ScanRequest) -> str | None:
+        return self._search_groups(request, self._versions[request.view_name], self._time_zone, 1)
+
+    def _list_candidates(self, request: CandidateRequest) -> pa.Array | None:
+        def read_groups(sketch: ScanRequest) -> list[pa.Array] | None:
+            return self._read_columns(sql) if (sql := self._run_scan(sketch)) else None
+
+        final_step, self._final_step = self._final_step, None  # A sketch is not that step's result.
+        try:
+            return list_candidates(request, self.shard_count, self._open_scan, read_groups)
+        except UnsupportedError:
+            return None
+        finally:
+            self._final_step = final_step
+
     def _run_scan(self, request: ScanRequest) -> str | None:
         if sql := self._repeat_scan(request):
             return sql
-        if request.table_number is None:
+        if request.candidates is not None:
+            is_candidate = build_hash_test(request.values, request.candidates)
+            scan = self._open_scan(request.view_name, (*request.conditions, is_candidate))
+        elif request.table_number is None:
             scan = self._open_scan(request.view_name, request.conditions)
         else:
             scan = self._reducer.get_scan(
@@ -103,9 +130,11 @@ class LocalQuery(PlanRunner):
         sql = None if request.kind == "rows" else self._aggregate_rows(request, scan)
         if self.returns_summaries and not (sql and request.kind == "groups"):
             raise SqlError(NOT_SUMMARIZED_STATE, "the kernel cannot compute the fragment")
-        if not sql and request.kind == "partial groups":
+        if not sql and (request.kind == "partial groups" or request.candidates is not None):
             return None
         method = self._method if sql else "read as a stream"
+        if request.candidates is not None:
+            method = f"of {len(request.candidates) // 8} candidate groups {method}"
         if self.explains:
             self.explanations.append(
                 f"at most {scan.max_row_count} rows {method}: {request.format_select(request.view_name)}"
@@ -120,6 +149,9 @@ class LocalQuery(PlanRunner):
             outputs += map(lowering.lower_call, request.aggregates)
         except UnsupportedError:
             return None
+        max_count = request.max_group_count
+        if max_count and scan.bound_group_count(keys) > max_count and scan.row_count > max_count:
+            raise SqlError(MANY_GROUPS_STATE, f"the scan may have more than {max_count} groups")
         row_count = lowering.add_aggregate(Aggregate("count")) if not keys else Call("1")
         # Grouping below a join is optional, and pays only if it leaves far fewer rows.
         if request.kind == "partial groups" and not scan.has_few_groups(keys):

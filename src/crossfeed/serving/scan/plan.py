@@ -18,6 +18,7 @@ from typing import TypeVar
 import duckdb
 import numpy as np
 
+from crossfeed.columnar.arrays import Mask
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS
 from crossfeed.serving.scan.compiler import Compiler, get_fact_index
 from crossfeed.serving.scan.evaluation import EvaluationContext, Evaluator
@@ -34,7 +35,7 @@ from crossfeed.serving.scan.programs import (
 )
 from crossfeed.serving.scan.pruning import BlockSelection, RowSubset
 from crossfeed.serving.scan.ranges import find_members, find_word_range
-from crossfeed.serving.scan.requests import Value
+from crossfeed.serving.scan.requests import Call, Value
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, WordChunk
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.words import MAX_WORD
@@ -84,6 +85,7 @@ class ScanPlan:
         residual_indexes: Those of the `conditions` that the kernel does not apply.
         residual_view_filters: The same, of `view_filters`.
         is_reduced: Whether rows that pass `conditions` may have been removed.
+        max_group_count: What `conditions` allow, apart from collisions of hashes.
     """
 
     def __init__(
@@ -100,11 +102,13 @@ class ScanPlan:
         self.view_filters = view_filters
         self.conditions = conditions
         self.is_reduced = False
+        hash_tests = (item for item in conditions if isinstance(item, Call) and item.operator == "HASH IN")
+        self.max_group_count = min((len(item.words) // 8 for item in hash_tests), default=MAX_WORD)
         self._deleted_rows = version.fact.deleted_rows
         self._max_pass_row_count = MAX_WORD
         self.evaluator = Evaluator(context.evaluation, version.view, check_canceled)
         self.check_canceled = check_canceled
-        selection, ranges, range_conditions = self._select_blocks(conditions)
+        selection, ranges, range_conditions = self._apply_ranges(conditions)
         word_ranges = {index: (low, high) for index, (_, low, high) in ranges.items()}
         self.compiler = Compiler(
             version,
@@ -155,13 +159,7 @@ class ScanPlan:
         """Return a copy that reads only `rows`, which are live and within the blocks of the first pass."""
         plan = copy.copy(self)
         plan._deleted_rows, plan._max_pass_row_count = rows.deleted_rows, rows.max_row_count
-        plan.passes = [Pass({}, rows.selection)] + [
-            Pass(
-                item.entries,
-                item.selection.filter_blocks(np.isin(item.selection.blocks, rows.selection.blocks)),
-            )
-            for item in self.passes[1:]
-        ]
+        plan.passes = [Pass({}, rows.selection), *self._restrict_further_passes(rows.selection)]
         return plan
 
     def restrict_range(self, column: Value, low: int, high: int) -> "ScanPlan":
@@ -172,6 +170,12 @@ class ScanPlan:
         plan.passes = [
             Pass(item.entries, item.selection.select_range(index, low, high)) for item in self.passes
         ]
+        return plan
+
+    def select_blocks(self, is_read: Mask) -> "ScanPlan":
+        """Return a copy that reads only some blocks. `is_read` has an element for each of the first pass."""
+        plan, selection = copy.copy(self), self.passes[0].selection.filter_blocks(is_read)
+        plan.passes = [Pass({}, selection), *self._restrict_further_passes(selection)]
         return plan
 
     def list_tasks(self, finish_program: Callable[[Program], None]) -> list[Task]:
@@ -260,7 +264,12 @@ class ScanPlan:
             wait(futures := [future for future in futures if not future.cancel()])
         return [result, *(future.result() for future in futures)]
 
-    def _select_blocks(
+    def _restrict_further_passes(self, selection: BlockSelection) -> Iterator[Pass]:
+        for item in self.passes[1:]:
+            is_read = np.isin(item.selection.blocks, selection.blocks)
+            yield Pass(item.entries, item.selection.filter_blocks(is_read))
+
+    def _apply_ranges(
         self, conditions: Sequence[Value]
     ) -> tuple[BlockSelection, dict[int, tuple[Value, int, int]], set[Value]]:
         """Also return the ranges of stored columns by index, and the conditions that those imply."""

@@ -11,8 +11,11 @@ Operator = Literal[
     "", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=", "AND", "OR", "NOT", "IS NULL", "IF", "COALESCE",
     "BETWEEN", "CAST", "HOURLY", "IN", "isinf", "isfinite", "epoch_us", "SUMMAND", "QUOTIENT", "//", "%",
     "signbit", "/", "EXACT", "CHECK", "LIMB", "ROUNDED_QUOTIENT", "floor",
-    "SEARCH",
+    "SEARCH", "HASH", "HASH IN", "HASH NOT IN", "POSITIVE_PART",
 ]  # fmt: skip
+
+KERNEL_OPERATORS = ("HASH", "HASH IN", "HASH NOT IN", "POSITIVE_PART")
+"""DuckDB cannot compute these."""
 
 Value = Union[InputColumn, "Call"]
 """A column of one of `StoredView.relations`, in its carried type, or an expression."""
@@ -31,7 +34,7 @@ class Call(msgspec.Struct, frozen=True, cache_hash=True):
             `QUOTIENT` is the function of `model.exact.quotients`, and `EXACT` one of `EXACT_FUNCTIONS`.
             `LIMB` is a part of a double in fixed point, from `operators.build_limb`. `ROUNDED_QUOTIENT` is
             PostgreSQL's quotient of two exact numbers, rounded to the scale of `sql_type`.
-            `SEARCH` tests whether a text has a literal.
+            `SEARCH` tests whether a text has a literal. `group_hashes` builds those of `KERNEL_OPERATORS`.
             `CHECK` returns its first argument, unless its second is true: it then usually fails. Any others
             are for `template`.
         time_zone: The setting under which `template` is evaluated.
@@ -39,7 +42,8 @@ class Call(msgspec.Struct, frozen=True, cache_hash=True):
         texts: PostgreSQL's text of a constant or of each element of a constant list, unless one is NULL.
             For `EXACT`, the name of the function, and for `ROUNDED_QUOTIENT` that of the rounding
             function. For `SEARCH`: the literal, a LIKE pattern with `x` in its place, and `lower` or nothing,
-            which is applied to the text.
+            which is applied to the text. For `HASH`, the number of bits.
+        words: The 64-bit members for `HASH IN` and `HASH NOT IN`.
     """
 
     template: str
@@ -48,6 +52,7 @@ class Call(msgspec.Struct, frozen=True, cache_hash=True):
     time_zone: str = "UTC"
     sql_type: str = ""
     texts: tuple[str, ...] = ()
+    words: bytes = b""
 
 
 class Aggregate(msgspec.Struct, frozen=True):

@@ -60,7 +60,8 @@ class Scan:
         )
 
     def bound_group_count(self, keys: Sequence[Value]) -> int:
-        return math.prod(self.plan.compiler.compile_key(key).domain_size for key in keys)
+        domain_size = math.prod(self.plan.compiler.compile_key(key).domain_size for key in keys)
+        return min(domain_size, self.plan.max_group_count)
 
     def aggregate_rows(
         self,

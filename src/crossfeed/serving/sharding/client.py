@@ -113,6 +113,10 @@ class QueryNodeClient:
         """Return whether every known node has all rows. Any thread may call this."""
         return {entry.shard.shard_count for entry in self._entries} == {1}
 
+    def get_shard_count(self) -> int:
+        """Return the greatest that a known node has. Any thread may call this."""
+        return max((entry.shard.shard_count for entry in self._entries), default=1)
+
     def find_unreachable_shard(self) -> QueryShard | None:
         """Return a shard that queries need, and whose nodes have not replied for `UNAVAILABLE_TIMEOUT`."""
         earliest = time.monotonic() - UNAVAILABLE_TIMEOUT

@@ -86,6 +86,7 @@ class FragmentServer:
                 with limit_nesting():
                     self._check_plan(cursor, plan := decode_plan(request.plan), request.view_name)
                 query.returns_summaries = request.returns_summaries
+                query.shard_count = request.shard.shard_count
                 sql = query.run_steps(plan)
                 if columns := query.finish_rows():
                     return FragmentDone("complete", _encode_rows(request, columns))

@@ -20,6 +20,7 @@ from crossfeed.serving.planning.placeholders import list_placeholders, replace_p
 from crossfeed.serving.planning.plan import (
     PLACEHOLDER_PREFIX,
     AggregateCall,
+    CandidateRequest,
     Finish,
     JoinRequest,
     QueryPlan,
@@ -39,6 +40,7 @@ _RECORD_CLASSES: dict[str, Any] = {
     item.__name__: item
     for item in (
         *(InputColumn, Call, plans.SortValue, AggregateCall, ScanRequest, plans.EvaluationRequest),
+        *(plans.GroupOrder, plans.TopGroups, CandidateRequest),
         *(plans.JoinedRows, plans.KeyMatch, JoinRequest, plans.MergedColumn, Finish, QueryStep, QueryPlan),
     )
 }
@@ -99,8 +101,9 @@ def list_queries(plan: QueryPlan) -> Iterator[str]:
             keys = tuple(key for item in request.matches for key in (item.target_key, item.source_key))
             scans = [ScanRequest(rows.view_name, rows.conditions, keys) for rows in request.tables]
             texts += [scan.format_select(format_view(scan.view_name)) for scan in scans]
-        elif isinstance(request, ScanRequest):
-            texts.append(request.format_select(format_view(request.view_name)))
+        elif isinstance(request, ScanRequest | CandidateRequest):
+            scan = request if isinstance(request, ScanRequest) else request.scan
+            texts.append(scan.format_select(format_view(scan.view_name)))
         else:
             texts.append(request.sql)
     for sql in (*texts, plan.sql):
@@ -120,17 +123,14 @@ def build_scan_fragment(request: ScanRequest, types: Sequence[str]) -> QueryPlan
     )
     if variant_keys and request.kind == "summarized groups":
         raise UnsupportedError
+    kind = "groups" if is_partial else request.kind
     scan = replace(
-        request, kind="groups" if is_partial else request.kind, values=variant_keys + request.values
+        request, kind=kind, values=variant_keys + request.values, top=None if is_partial else request.top
     )
     columns = list(map(build_result_column, range(len(variant_keys) + len(types))))
     outputs: list[Value] = []
     for index, (column, sql_type) in enumerate(zip(columns[len(variant_keys) :], types, strict=True)):
-        call = (
-            request.aggregates[index - len(request.values)]
-            if request.aggregates and index >= len(request.values)
-            else None
-        )
+        call = request.get_aggregate(index) if request.aggregates else None
         is_summary = call and call.is_summarized and request.kind == "summarized groups"
         outputs.append(column if is_summary else _build_carried_value(column, sql_type))
     condition = None
@@ -147,6 +147,14 @@ def build_scan_fragment(request: ScanRequest, types: Sequence[str]) -> QueryPlan
         order = tuple(replace(item, value=columns[scan.values.index(item.value)]) for item in scan.order)
         finish = Finish(names, condition, order, 0, scan.limit, tuple(outputs))
     return QueryPlan([QueryStep(placeholder, scan, ("scan", 0))], sql, False, False, finish)
+
+
+def build_candidate_fragment(request: CandidateRequest) -> QueryPlan:
+    placeholder, column = f"{PLACEHOLDER_PREFIX}0", build_result_column(0)
+    finish = Finish((column.name,), None, (), 0, None, (column,))
+    return QueryPlan(
+        [QueryStep(placeholder, request, ("scan", 0))], f"FROM {placeholder}", False, False, finish
+    )
 
 
 def _build_carried_value(value: Value, sql_type: str) -> Value:

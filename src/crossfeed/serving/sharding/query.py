@@ -10,7 +10,7 @@ import msgspec
 import pyarrow as pa
 
 from crossfeed.cluster.transport.messages import RunFragment
-from crossfeed.columnar.arrays import get_arrays
+from crossfeed.columnar.arrays import get_array, get_arrays
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.model.types import get_arrow_type
 from crossfeed.serving.admission import Cancellation
@@ -21,15 +21,32 @@ from crossfeed.serving.planning.carried_values import (
     build_restored_value,
     is_carried,
 )
+from crossfeed.serving.planning.finishing import evaluate_values
+from crossfeed.serving.planning.group_ranking import rank_groups
 from crossfeed.serving.planning.placeholders import replace_placeholders
-from crossfeed.serving.planning.plan import Finish, Placement, QueryPlan, ScanRequest, format_value
-from crossfeed.serving.planning.runner import PlanBuilder, PlanRunner, StepDeclinedError, run_with_replanning
+from crossfeed.serving.planning.plan import (
+    CandidateRequest,
+    Finish,
+    Placement,
+    QueryPlan,
+    ScanRequest,
+    format_value,
+)
+from crossfeed.serving.planning.runner import (
+    PlanBuilder,
+    PlanRunner,
+    StepDeclinedError,
+    combine_batches,
+    run_with_replanning,
+)
 from crossfeed.serving.scan.kernel_aggregates import build_cast, build_result_column, parse_quantile
 from crossfeed.serving.scan.local_query import NOT_SUMMARIZED_STATE
 from crossfeed.serving.scan.operands import UnsupportedError
+from crossfeed.serving.scan.requests import Value
 from crossfeed.serving.scan.summaries import count_distinct_bits, merge_windows
 from crossfeed.serving.sharding.fragments import (
     DECLINED_STATE,
+    build_candidate_fragment,
     build_scan_fragment,
     encode_plan,
     format_view,
@@ -43,6 +60,7 @@ from crossfeed.serving.wire.pg_types import ResultColumn
 
 _DATA_EXCEPTION_CLASS = "22"
 _MERGE_MEMORY_FACTOR = 4
+_MIN_RANKED_ROW_COUNT = 2000
 # These are the same after a conversion to Arrow and back.
 _FORWARDED_TYPES = {*NATIVE_TYPES.values(), "VARCHAR"} - {"INTERVAL", "TIME", "UUID"}
 
@@ -69,7 +87,9 @@ class ShardedQuery(PlanRunner):
         placement: Placement = "one shard" if context.query_nodes.has_one_shard() else "several shards"
         functions = context.database.system_catalog.functions
         super().__init__(cursor, columns, functions, placement, cancellation.raise_if_canceled)
+        self.shortcuts = context.shortcuts
         self._context = context
+        self._query_nodes = context.query_nodes
         self._views = views
         self._time_zone = time_zone
         self._cancellation = cancellation
@@ -123,6 +143,19 @@ class ShardedQuery(PlanRunner):
         for spool in self._spools:
             spool.close()
 
+    def _run_top_groups(self, request: ScanRequest) -> str | None:
+        version = self._views[request.view_name].table
+        if not version or self._is_dry_run or request.kind == "groups":  # An only shard searches by itself.
+            return self._run_scan(request)
+        return self._search_groups(request, version, self._time_zone, self._query_nodes.get_shard_count())
+
+    def _list_candidates(self, request: CandidateRequest) -> pa.Array | None:
+        try:
+            spool = self._gather_rows(request.scan.view_name, build_candidate_fragment(request), request.kind)
+        except StepDeclinedError:
+            return None
+        return get_array(spool.read_table(), "c0")
+
     def _run_scan(self, request: ScanRequest) -> str | None:
         view_sql = format_view(request.view_name)
         unfiltered_sql = msgspec.structs.replace(request, conditions=()).format_select(view_sql)
@@ -138,7 +171,7 @@ class ShardedQuery(PlanRunner):
             table_name, rows = self._gather_fragment(
                 request.view_name, plan, request.kind, format_sql, merge_rows
             )
-        except UnsupportedError:
+        except (UnsupportedError, StepDeclinedError):
             return None
         except SqlError as error:
             if error.state == NOT_SUMMARIZED_STATE:
@@ -158,31 +191,24 @@ class ShardedQuery(PlanRunner):
         )
         sql = f"SELECT {', '.join(outputs)} FROM {table_name} r{type_source}"
         if isinstance(rows, pa.Table):
-            self._direct_results[sql] = (
-                rows,
-                [build_cast(build_result_column(index), name) for index, name in enumerate(types)],
-            )
+            self._direct_results[sql] = (rows, _restore_types(types))
         return sql
 
-    def _merge_rows(self, request: ScanRequest, types: list[str], spool: Spool) -> pa.Table:
-        """Replace each summary by the result of its group. Raises UnsupportedError."""
+    def _merge_rows(self, request: ScanRequest, types: list[str], spool: Spool) -> pa.Table | None:
+        """Return the rows that the query needs, or None to leave them in `spool`. Raises UnsupportedError."""
+        is_summarized = request.kind == "summarized groups"
+        if not (is_summarized or request.top):
+            return spool.small_table
         if _MERGE_MEMORY_FACTOR * self._budget.used_bytes > self._context.database.query_limits.memory_bytes:
-            raise UnsupportedError
-        rows, key_count = spool.read_table(), len(request.values)
-        arrays = get_arrays(rows, rows.column_names)
-        keys = [
-            array.cast(get_arrow_type(name)) for array, name in zip(arrays[:key_count], types, strict=False)
-        ]
-        groups, group_count = assign_group_ids_by_hash(keys or [pa.repeat(0, len(rows))])
-        for index, call in enumerate(request.aggregates, key_count):
-            arguments = arrays[index], groups, group_count
-            if call.is_distinct:
-                arrays[index] = count_distinct_bits(*arguments).take(groups)
-            elif call.is_summarized:
-                arrays[index] = merge_windows(
-                    *arguments, parse_quantile(call), get_arrow_type(types[index])
-                ).take(groups)
-        return pa.table(arrays, rows.column_names)
+            if is_summarized:
+                raise UnsupportedError
+            return None
+        rows = _merge_summaries(request, types, spool.read_table()) if is_summarized else spool.read_table()
+        if request.top and self.shortcuts.searches_top_groups and len(rows) > _MIN_RANKED_ROW_COUNT:
+            columns = evaluate_values(_restore_types(types), combine_batches(rows.to_batches(), rows.schema))
+            if columns and (ranking := rank_groups(request, columns)):
+                return rows.filter(ranking.is_kept)
+        return rows
 
     def _gather_fragment(
         self,
@@ -190,19 +216,18 @@ class ShardedQuery(PlanRunner):
         plan: QueryPlan,
         kind: str,
         format_sql: Callable[[], str],
-        merge_rows: Callable[[Spool], pa.Table] = Spool.read_table,
+        merge_rows: Callable[[Spool], pa.Table | None] = lambda spool: spool.small_table,
     ) -> tuple[str, pa.Table | Spool]:
         """Return the name and the rows of the result. Raises StepDeclinedError.
 
         `kind` is as in `ScanRequest`. `format_sql` returns a query with the result's columns, for a dry run.
-        `merge_rows` applies to summarized groups.
         """
         started_at = time.monotonic()
         if self._is_dry_run:
             rows = self._cursor.sql(format_sql()).limit(0).to_arrow_table()
         else:
             spool = self._gather_rows(view_name, plan, kind)
-            table = merge_rows(spool) if kind == "summarized groups" else spool.small_table
+            table = merge_rows(spool)
             rows = spool if table is None else table
         table_name = self._register_table(rows)
         duration = "" if self._is_dry_run else f" ({time.monotonic() - started_at:.3f} s)"
@@ -217,8 +242,8 @@ class ShardedQuery(PlanRunner):
         self._slot.enter_context(queue.hold_slot(self._cancellation, is_continuation))
 
     def _gather_rows(self, view_name: str, plan: QueryPlan, kind: str) -> Spool:
-        query_nodes, snapshot_id = self._context.query_nodes, self._views[view_name].status.snapshot_id
-        assert query_nodes is not None and snapshot_id is not None
+        query_nodes, snapshot_id = self._query_nodes, self._views[view_name].status.snapshot_id
+        assert snapshot_id is not None
         create_spill_directory(self._context.database.cache_directory)
         spool = Spool(self._context.database.cache_directory, self._budget)
         self._spools.append(spool)
@@ -240,6 +265,25 @@ class ShardedQuery(PlanRunner):
             raise
         self._acquire_slot(is_continuation=True)
         return spool
+
+
+def _restore_types(types: Sequence[str]) -> list[Value]:
+    return [build_cast(build_result_column(index), name) for index, name in enumerate(types)]
+
+
+def _merge_summaries(request: ScanRequest, types: list[str], rows: pa.Table) -> pa.Table:
+    """Replace each summary by the result of its group. Raises UnsupportedError."""
+    arrays, key_count = get_arrays(rows, rows.column_names), len(request.values)
+    keys = [array.cast(get_arrow_type(name)) for array, name in zip(arrays[:key_count], types, strict=False)]
+    groups, group_count = assign_group_ids_by_hash(keys or [pa.repeat(0, len(rows))])
+    for index, call in enumerate(request.aggregates, key_count):
+        arguments = arrays[index], groups, group_count
+        if call.is_distinct:
+            arrays[index] = count_distinct_bits(*arguments).take(groups)
+        elif call.is_summarized:
+            arrow_type = get_arrow_type(types[index])
+            arrays[index] = merge_windows(*arguments, parse_quantile(call), arrow_type).take(groups)
+    return pa.table(arrays, rows.column_names)
 
 
 def _format_fragment(plan: QueryPlan, view_sql: str) -> str:

@@ -1,0 +1,134 @@
+"""Computes the first groups of very many, without computing or gathering the others.
+
+A round aggregates only some *candidate* groups, exactly and on all shards. The last of the required groups
+among them is a threshold. Each shard then lists the other groups that may reach it (`scan.candidates`). If
+there is none, the result is proven. Otherwise those become candidates too.
+
+So any candidates give the right result. Those of a query are kept for its next run, whose scans are then the
+same and can be maintained. See journal/decisions/serving/top-groups.md.
+"""
+
+import hashlib
+import time
+import weakref
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from crossfeed.serving.errors import SqlError
+from crossfeed.serving.planning.group_ranking import rank_groups
+from crossfeed.serving.planning.plan import MANY_GROUPS_STATE, CandidateRequest, ScanRequest, Threshold
+from crossfeed.serving.sql.sized_cache import SizedCache
+from crossfeed.serving.store.sharing import SharedObject, call_owner
+
+MIN_LOCAL_GROUP_COUNT, MIN_GATHERED_GROUP_COUNT = 2**17, 2**15
+"""Fewer possible groups are all computed."""
+_MAX_CANDIDATE_COUNT = 2**17
+_FIRST_COUNT_FACTOR, _COUNT_FACTOR = 3, 16
+_MAX_ROUND_COUNT = 3
+_FAILURE_SECONDS = 300
+_HINT_CACHE_BYTES = 64 << 20
+
+
+class _Hint(NamedTuple):
+    """A search starts with `candidates`. They are dropped once they have grown to `max_size` bytes."""
+
+    candidates: bytes = b""
+    max_size: int = 0
+    retry_time: float = 0
+
+
+_hints: weakref.WeakKeyDictionary[SharedObject, SizedCache[_Hint]] = weakref.WeakKeyDictionary()
+
+
+class GroupSearch(NamedTuple):
+    """The search for `request.top`.
+
+    Attributes:
+        hint_owner: An object of the view. All readers share the hints, which its process keeps.
+        run_scan: Returns SQL for the result, or None to decline.
+        read_columns: Returns the columns that such SQL reads, if Arrow has them.
+        list_candidates: Returns the results of all shards, or None to decline.
+    """
+
+    request: ScanRequest
+    time_zone: str
+    shard_count: int
+    hint_owner: SharedObject
+    run_scan: Callable[[ScanRequest], str | None]
+    read_columns: Callable[[str], Sequence[pa.Array] | None]
+    list_candidates: Callable[[CandidateRequest], pa.Array | None]
+
+    def run_request(self) -> str | None:
+        """Return the result of `run_scan` for enough groups."""
+        key = hashlib.blake2b(msgspec.msgpack.encode((self.request, self.time_zone)), digest_size=16).digest()
+        hint = call_owner(self.hint_owner, _get_hint, key)
+        if time.monotonic() < hint.retry_time:
+            return self.run_scan(self.request)
+        if not hint.candidates:
+            max_count = MIN_LOCAL_GROUP_COUNT if self.shard_count == 1 else MIN_GATHERED_GROUP_COUNT
+            try:
+                return self.run_scan(replace(self.request, max_group_count=max_count))
+            except SqlError as error:
+                if error.state != MANY_GROUPS_STATE:
+                    raise
+        if not (result := self._search_groups(hint.candidates)):
+            call_owner(self.hint_owner, _put_hint, key, _Hint(retry_time=time.monotonic() + _FAILURE_SECONDS))
+            return self.run_scan(self.request)
+        sql, candidates = result
+        if candidates != hint.candidates:
+            max_size = hint.max_size or 3 * len(candidates)
+            new_hint = _Hint(candidates, max_size) if len(candidates) <= max_size else _Hint()
+            call_owner(self.hint_owner, _put_hint, key, new_hint)
+        return sql
+
+    def _search_groups(self, candidates: bytes) -> tuple[str, bytes] | None:
+        """Return the result and its candidates, or None if the bounds exclude too few groups."""
+        assert self.request.top
+        max_count, is_complete = _FIRST_COUNT_FACTOR * self.request.top.row_count, False
+        if not candidates:
+            if not (found := self._add_candidates(candidates, None, max_count)):
+                return None
+            candidates, is_complete = found
+        for round_index in range(_MAX_ROUND_COUNT + 1):
+            if round_index == _MAX_ROUND_COUNT and not is_complete:
+                break
+            if (sql := self.run_scan(replace(self.request, candidates=candidates))) is None:
+                return None
+            if is_complete:
+                return sql, candidates
+            if not ((columns := self.read_columns(sql)) and (ranking := rank_groups(self.request, columns))):
+                return None
+            room = max(_MAX_CANDIDATE_COUNT - len(candidates) // 8, 0) // self.shard_count
+            max_count = min(_COUNT_FACTOR * max_count, room)
+            if not (found := self._add_candidates(candidates, ranking.threshold, max_count)):
+                return None
+            if found[0] == candidates:
+                return (sql, candidates) if found[1] else None
+            candidates, is_complete = found
+            if max_count == room and not is_complete:
+                break
+        return None
+
+    def _add_candidates(
+        self, candidates: bytes, threshold: Threshold | None, max_count: int
+    ) -> tuple[bytes, bool] | None:
+        """Also return whether the result has all groups that may reach `threshold`."""
+        request = CandidateRequest(replace(self.request, candidates=candidates), threshold, max_count)
+        if (hashes := self.list_candidates(request)) is None:
+            return None
+        merged = np.union1d(np.frombuffer(candidates, np.int64), hashes.drop_null().to_numpy())
+        return merged.tobytes(), not hashes.null_count
+
+
+def _get_hint(owner: SharedObject, key: bytes) -> _Hint:
+    return ((cache := _hints.get(owner)) and cache.get(key)) or _Hint()
+
+
+def _put_hint(owner: SharedObject, key: bytes, hint: _Hint) -> None:
+    cache = _hints.setdefault(owner, SizedCache(_HINT_CACHE_BYTES))
+    cache.put(key, hint, len(hint.candidates), replaces=True)

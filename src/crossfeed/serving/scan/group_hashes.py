@@ -1,0 +1,67 @@
+"""The operators with which `candidates` refers to groups. A group's hash is the same on every shard."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from crossfeed.columnar.hashing import hash_columns
+from crossfeed.model.types import get_carried_type
+from crossfeed.serving.scan.kernel import HASH_BIT_COUNT, Opcode, build_word_set
+from crossfeed.serving.scan.operands import (
+    Operand,
+    UnsupportedError,
+    build_constant,
+    build_gather,
+    decode_operand,
+    shift_operand,
+)
+from crossfeed.serving.scan.requests import Call, Operator, Value
+from crossfeed.serving.store.words import NULL_WORD
+
+_TEMPLATE = "error('only the scan kernel has this operator')"
+
+
+def build_hash(keys: Sequence[Value], bit_count: int = HASH_BIT_COUNT) -> Call:
+    """A hash with fewer bits is a prefix of the whole one."""
+    return Call(_TEMPLATE, tuple(keys), "HASH", sql_type="BIGINT", texts=(str(bit_count),))
+
+
+def build_hash_test(keys: Sequence[Value], hashes: bytes, is_negated: bool = False) -> Call:
+    operator: Operator = "HASH NOT IN" if is_negated else "HASH IN"
+    return Call(_TEMPLATE, (build_hash(keys),), operator, sql_type="BOOLEAN", words=hashes)
+
+
+def build_positive_part(value: Value, sql_type: str) -> Call:
+    return Call(_TEMPLATE, (value,), "POSITIVE_PART", sql_type=sql_type)
+
+
+def apply_kernel_operator(call: Call, operands: Sequence[Operand]) -> Operand:
+    """`call` has one of `KERNEL_OPERATORS`. Raises UnsupportedError."""
+    if call.operator == "HASH":
+        state = build_constant(0)
+        for operand in operands:
+            inputs = (state, _build_hash_input(operand))
+            state = Operand(Opcode.HASH, inputs, (0, 0), "BIGINT", 0, 2**HASH_BIT_COUNT - 1, False)
+        dropped_bit_count = HASH_BIT_COUNT - int(call.texts[0])
+        return shift_operand(state, dropped_bit_count) if dropped_bit_count else state
+    operand = decode_operand(operands[0])
+    if call.operator == "POSITIVE_PART":
+        bounds = (0, max(operand.maximum, 0))
+        clamped = Operand(Opcode.CLAMP, (operand,), bounds, operand.sql_type, *bounds, operand.is_nullable)
+        return operand if operand.minimum >= 0 else clamped
+    table = build_word_set(np.frombuffer(call.words, np.int64).copy())
+    is_member, expected = (
+        Operand(Opcode.MEMBER, (operand,), table=(table, 0)),
+        int(call.operator == "HASH IN"),
+    )
+    return Operand(Opcode.IN_RANGE, (is_member,), (expected, expected))
+
+
+def _build_hash_input(key: Operand) -> Operand:
+    """Return words that are equal for equal values of `key`, whatever codes a shard has for them."""
+    if key.sql_type in ("FLOAT", "DOUBLE") or get_carried_type(key.sql_type) != key.sql_type:
+        raise UnsupportedError
+    if key.dictionary is None or key.sql_type not in ("VARCHAR", "BLOB"):
+        return decode_operand(key)
+    hashes = (hash_columns([key.dictionary]) >> np.uint64(2)).view(np.int64)
+    return build_gather(key, 0, np.append(NULL_WORD, hashes), "BIGINT")
