@@ -32,7 +32,11 @@ def can_import_mirrors(config: Config, definition: ViewDefinition) -> bool:
 
 
 def is_in_configured_group(config: Config, definition: ViewDefinition) -> bool:
-    has_same_name = definition.group_name == (config.views[definition.name].group or "")
+    view = config.views[definition.name]
+    if definition.is_default_group:
+        has_same_name = not (view.group or view.align)
+    else:
+        has_same_name = definition.group_name == (view.group or "")
     return has_same_name and (not definition.imports or can_import_mirrors(config, definition))
 
 
@@ -42,19 +46,23 @@ def assign_groups(
     existing: Collection[ViewDefinition],
     stored: ViewSnapshot,
     next_build: int,
+    default_names: Mapping[str, str],
 ) -> tuple[list[ViewDefinition], int]:
     """Return the views in `added` with the shared mirrors that they add, and the next unused number."""
     numbers, builds = itertools.count(next_build), list[ViewDefinition]()
     views_by_group: dict[str, list[ViewDefinition]] = {}
     for view in added:
-        name = "" if view.is_isolated else config.views[view.name].group
-        views_by_group.setdefault(name or "", []).append(view)
+        name = config.views[view.name].group or default_names.get(view.name, "")
+        views_by_group.setdefault("" if view.is_isolated else name, []).append(view)
     builds += views_by_group.pop("", [])
     damaged_groups = {item.group for item in existing if is_frozen_as_damaged(item)}
     for name, views in views_by_group.items():
         members = [item for item in existing if item.group_name == name and item.group not in damaged_groups]
         group = members[0].group if members else next(numbers)
-        views = [replace(view, shared_group=group, group_name=name) for view in views]
+        views = [
+            replace(view, shared_group=group, group_name=name, is_default_group=view.name in default_names)
+            for view in views
+        ]
         builds += [_rename_own_relations(view) for view in views if not can_import_mirrors(config, view)]
         importers = [view for view in views if can_import_mirrors(config, view)]
         if not {view.name for view in importers}.isdisjoint(stored.catalog.reloaded_views):

@@ -9,6 +9,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from crossfeed.catalog.altered_tables import freeze_altered_builds, freeze_build, narrow_shared_mirrors
+from crossfeed.catalog.default_groups import choose_default_groups
 from crossfeed.catalog.digests import (
     compute_sql_digest,
     compute_sql_digests,
@@ -33,6 +34,7 @@ from crossfeed.planner.access import add_reductions
 from crossfeed.planner.cost_model import can_shrink_mirrors
 from crossfeed.planner.plan_cost import is_worth_rebuilding
 from crossfeed.planner.planner import plan_view
+from crossfeed.planner.references import find_all_references
 from crossfeed.storage.definition_records import (
     DefinitionRequest,
     accept_request,
@@ -122,6 +124,7 @@ class _Reconciliation:
                 )
         self._definitions = narrow_shared_mirrors(self._definitions, self._stored)
         self._plan_missing_builds()
+        default_names = self._plan_default_groups()
         self._definitions = [
             self._freeze_if_incorrect(item) if item.name in self._planning_errors else item
             for item in self._definitions
@@ -138,13 +141,40 @@ class _Reconciliation:
         ]
         added = choose_origins(self._config, self._added.values(), self._definitions, self._stored)
         next_build = self._stored.catalog.next_build + len(added)
-        added, next_build = assign_groups(self._config, added, self._definitions, self._stored, next_build)
+        added, next_build = assign_groups(
+            self._config, added, self._definitions, self._stored, next_build, default_names
+        )
         catalog = self._stored.catalog.replace_builds(
             sorted(definitions + added, key=lambda item: item.build)
         )
         catalog = replace(catalog, next_build=next_build, reloaded_views=())
         catalog = add_stored_views(assign_position_scopes(catalog, self._config))
         return prune_catalog(dataclasses.replace(self._stored, catalog=catalog))
+
+    def _plan_default_groups(self) -> dict[str, str]:
+        """Return `choose_default_groups`, and add a successor for each view that has run alone until now."""
+        references = find_all_references(self._config.view_sql)
+        read_views = {name: item.view_names for name, item in references.items()}
+        moved_names: set[str] = set()
+        while True:
+            newest = {d.name: d for name in self._config.served_views for d in self._list_kept_builds(name)}
+            newest |= {
+                d.name: d
+                for d in choose_origins(self._config, self._added.values(), self._definitions, self._stored)
+            }
+            views = sorted(newest.values(), key=lambda item: item.build)
+            names = choose_default_groups(self._config, views, self._definitions, read_views)
+            # An isolated build runs alone until it is published, and is then no longer current.
+            lone_names = {
+                name for name in names if not (newest[name].shared_group or newest[name].is_isolated)
+            }
+            lone_names -= self._added.keys() | moved_names
+            if not lone_names:
+                return names
+            moved_names |= lone_names
+            for name in sorted(lone_names):
+                with suppress(CrossfeedError):  # It goes on alone, and is tried again with the next change.
+                    self._add_build(self._plan_build(name))
 
     def _freeze_if_incorrect(self, definition: ViewDefinition) -> ViewDefinition:
         """Stop a build that has no successor, if it might publish wrong rows until the user acts."""

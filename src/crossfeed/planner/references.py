@@ -30,10 +30,12 @@ class References:
         canonical_sql: The tokens of all these views. Whitespace, comments, the case of keywords and a
             trailing semicolon do not change it.
         tables: `(source_name, name_parts)` of each source table, as typed.
+        view_names: The view itself, and the views that it reads.
     """
 
     canonical_sql: str
     tables: frozenset[tuple[str, tuple[str, ...]]]
+    view_names: frozenset[str] = frozenset()
 
 
 def find_references(view_name: str, view_sql: Mapping[str, str]) -> References:
@@ -44,7 +46,9 @@ def find_references(view_name: str, view_sql: Mapping[str, str]) -> References:
         for name, query in queries.items()
     ]
     paths = [path for query in queries.values() for path in _find_table_paths(query, frozenset())]
-    return References("\n".join(lines), frozenset((p[0], tuple(p[1:])) for p in paths if len(p) > 1))
+    return References(
+        "\n".join(lines), frozenset((p[0], tuple(p[1:])) for p in paths if len(p) > 1), frozenset(queries)
+    )
 
 
 def parse_views(view_name: str, view_sql: Mapping[str, str], sandbox: Sandbox) -> dict[str, Node]:

@@ -63,7 +63,8 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         planned_columns: By table label, the names of all columns that the table had when it was planned.
         position_scopes: None until the build is in a reconciled catalog.
         shared_group: The number of the group, from the counter of builds. 0 if the build runs alone.
-        group_name: The `group` of the view's configuration. Empty if it has none.
+        group_name: The `group` of the view. Empty if it runs alone.
+        is_default_group: The configuration has none, and `choose_default_groups` has chosen that name.
         imports: By mirror name, the build of that shared mirror.
         read_columns: By the name of an imported mirror, the columns that the view was planned with. For a
             shared mirror, those that are still captured, unless all are. The others hold arbitrary values.
@@ -99,6 +100,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
     is_excluded: bool = False
     is_isolated: bool = False
     reused_names: frozenset[str] = frozenset()
+    is_default_group: bool = False
 
     @property
     def group(self) -> int:
