@@ -40,6 +40,14 @@ class ManifestRef(msgspec.Struct, frozen=True):
     part_count: int = 1
 
 
+class MergedLayers(NamedTuple):
+    """`layer` is the net effect of `layers[start:end]`."""
+
+    start: int
+    end: int
+    layer: Layer
+
+
 class _NodeLink(NamedTuple):
     reference: ManifestRef
     has_snapshot: bool
@@ -76,18 +84,22 @@ class Manifest:
         added: Sequence[Layer],
         part_count: int = 1,
         objects: Mapping[str, bytes] | None = None,
+        merged: MergedLayers | None = None,
     ) -> "Manifest":
         """Write the node `name`, which adds layers, along with `objects`, and return the manifest at it."""
-        node = _Node(self.head, tuple(added), len(self.chain_names) >= _MAX_CHAIN_LENGTH * part_count)
-        layers = (*self.layers, *map(_remove_inlined_data, added))
+        has_snapshot = merged is not None or len(self.chain_names) >= _MAX_CHAIN_LENGTH * part_count
+        kept = self.layers
+        if merged:
+            kept = (*kept[: merged.start], merged.layer, *kept[merged.end :])
+        layers = (*kept, *map(_remove_inlined_data, added))
+        node = _Node(self.head, tuple(added), has_snapshot)
         return self._write_node(store, name, part_count, node, layers, objects or {})
 
     def replace_layers(
         self, store: ObjectStore, name: str, start: int, end: int, merged: Layer, part_count: int = 1
     ) -> "Manifest":
         """Write the node `name`, in which the equivalent `merged` replaces `layers[start:end]`."""
-        layers = (*self.layers[:start], merged, *self.layers[end:])
-        return self._write_node(store, name, part_count, _Node(self.head, (), True), layers, {})
+        return self.append_layers(store, name, (), part_count, merged=MergedLayers(start, end, merged))
 
     def _write_node(
         self,

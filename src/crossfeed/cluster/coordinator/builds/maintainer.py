@@ -1,7 +1,6 @@
 """The loop that produces the versions of one group. `phases` has its transitions, and the invariants."""
 
 import asyncio
-import functools
 import logging
 import time
 from collections.abc import Mapping, Sequence
@@ -25,6 +24,7 @@ from crossfeed.cluster.coordinator.commits.group_store import GroupStore
 from crossfeed.cluster.coordinator.nodes.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.steps.attempts import VersionChain
 from crossfeed.cluster.coordinator.steps.step_runner import SlowWorkerError, StoreWaitError
+from crossfeed.cluster.coordinator.steps.successors import SuccessorPlanner
 from crossfeed.cluster.coordinator.steps.version_planner import (
     GroupInputs,
     PlannedStep,
@@ -54,6 +54,7 @@ _TRANSIENT_RETRY_DELAY = 0.1
 _HISTORY_REPORT_DELAY = 2.0
 _MISSING_HISTORY_RETRY_DELAY = 0.5
 _MANIFEST_RETRY_DELAY = 1.0
+_MERGE_COMMIT_DELAY = 1.0
 _logger = logging.getLogger(__name__)
 
 
@@ -220,7 +221,7 @@ class GroupMaintainer:
 
     async def _commit_next_version(self, now: float) -> bool:
         """Commit what is available. Return false if that is nothing."""
-        await self.store.commit_finished_merge()
+        await self.store.commit_finished_merge(_MERGE_COMMIT_DELAY)
         self._latest = replace(self._latest, manifest=self.store.record.manifest)
         hot_key_conflicts = await self._adopt_definitions()
         # The limit doubles for a group that is within it, so that one near the limit does not alternate.
@@ -246,7 +247,7 @@ class GroupMaintainer:
             return False
         planned = await self._plan_version(inputs, len(runners), hot_key_conflicts)
         try:
-            has_changed = await self._commit_version(planned, runners, inputs.stop_causes)
+            has_changed = await self._commit_version(planned, runners, inputs)
             return await self._publish_builds(planned, inputs) or has_changed
         except TransientError as error:
             is_lost = isinstance(error, PeerUnreachableError) and not isinstance(error, SlowWorkerError)
@@ -402,51 +403,42 @@ class GroupMaintainer:
         return PlannedVersion(planned.steps or [PlannedStep()], record, planned.stop_causes, True)
 
     async def _commit_version(
-        self, planned: PlannedVersion, runners: Sequence[ReplicaState], stop_causes: dict[int, str]
+        self, planned: PlannedVersion, runners: Sequence[ReplicaState], inputs: GroupInputs
     ) -> bool:
         def finish_version(record: GroupRecord | None = None) -> None:
             """Without `record`, which only has later times, a commit has ended."""
-            self._latest, self._stop_causes = record or self.store.record, dict(stop_causes)
+            self._latest, self._stop_causes = record or self.store.record, dict(inputs.stop_causes)
             self._lost_objects.forget_others(self._list_reported_objects())
             self._state = self._state.record_success()
             if record is None:
                 self.publish_reports()
+
+        def handle_commit() -> None:
+            finish_version()
+            successors.record_commit(self._replicas.synchronize_standbys(self._latest.manifest, runners))
+
+        def may_continue() -> bool:
+            is_pending = self._adopted_definitions is not self.definitions or self._state.is_taking_over
+            return not (is_pending or self._state.is_consolidating or self._builds.queue.is_full())
 
         if planned.steps:
             config, stragglers = self._builds.get_config().cluster, self._builds.stragglers
             chain = VersionChain(
                 self.store, self._replicas, runners, self.planner, stragglers, config, self._state
             )
-            plan_successor = functools.partial(self._plan_successor, len(runners), stop_causes)
-            await chain.commit_versions(self._latest, planned, plan_successor, finish_version)
+            successors = SuccessorPlanner(
+                self.planner, self._latest, inputs, len(runners), self._state, may_continue
+            )
+            plan_chunks = successors.plan_chunks if successors.can_plan_chunks(planned.record) else None
+            await chain.commit_versions(
+                self._latest, planned, successors.plan_logs, handle_commit, plan_chunks
+            )
             return True
         record = self.planner.finish_version(self._latest, planned.record, planned)
         if has_changed := record.version != self._latest.version:
             await self.store.commit_record(record)
         finish_version(None if has_changed else record)
         return has_changed
-
-    async def _plan_successor(
-        self, range_count: int, stop_causes: Mapping[int, str], parent: GroupRecord
-    ) -> PlannedVersion | None:
-        """Plan the version after the uncommitted `parent`, if it only follows the logs."""
-        if self._is_loading() or self._state.is_consolidating or self._builds.queue.is_full():
-            return None
-        if phases.list_publishable_builds(parent, self.planner.definitions, stop_causes):
-            return None  # `_publish_builds` needs a version without a successor.
-        inputs = self.planner.read_inputs()
-        if (inputs.stop_causes, inputs.paused_builds) != (stop_causes, self._paused_builds):
-            return None
-        for build, scheduler in inputs.schedulers.items():
-            committed, record = self._latest.mirror_sets[build], parent.mirror_sets[build]
-            if not (
-                transitions.is_steady(committed) and transitions.is_steady(record)
-            ) or scheduler.find_gaps(record):
-                return None
-        if not inputs.schedulers:
-            return None
-        planned = await self.planner.plan_version(parent, parent, inputs, range_count, self._state)
-        return planned if len(planned.steps) == 1 else None
 
     async def _publish_builds(self, planned: PlannedVersion, inputs: GroupInputs) -> bool:
         """Give the views that are ready their first versions, in a commit of their own."""

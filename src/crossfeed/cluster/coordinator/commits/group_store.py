@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 import secrets
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -23,7 +24,7 @@ from crossfeed.storage.compaction import choose_layers_to_merge
 from crossfeed.storage.export_record import read_export_pins
 from crossfeed.storage.group_record import Frozen, GroupRecord
 from crossfeed.storage.layers import Layer
-from crossfeed.storage.manifest import Manifest, ManifestRef, choose_part_count, read_manifest
+from crossfeed.storage.manifest import Manifest, ManifestRef, MergedLayers, choose_part_count, read_manifest
 from crossfeed.storage.metadata_store import ABSENT
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
@@ -47,6 +48,7 @@ class _Merge:
     start: int
     end: int
     layer: Layer | None = None
+    finished_at: float = math.inf
     is_committed: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -157,19 +159,25 @@ class GroupStore:
         layers: Sequence[Layer],
         objects: Mapping[str, bytes] | None = None,
     ) -> None:
-        """`objects` are those of `layers` that have yet to be written."""
-        arguments = (self._objects, target.name, layers, target.part_count, objects)
-        await self._commit_manifest(record, lambda: self._manifest.append_layers(*arguments))
-
-    async def commit_finished_merge(self) -> None:
-        """Put a result of compaction, if there is one, in place of the layers that it merged."""
+        """`objects` are those of `layers` that have yet to be written. A finished merge is committed too."""
         merge = next((item for item in self._merges if item.layer is not None), None)
-        if merge is None or merge.layer is None:
-            return
-        with self.start_attempt() as attempt:
-            target = self.get_target(attempt, self._membership.range_count)
-            arguments = (self._objects, target.name, merge.start, merge.end, merge.layer, target.part_count)
-            await self._commit_manifest(self.record, lambda: self._manifest.replace_layers(*arguments))
+        merged = MergedLayers(merge.start, merge.end, merge.layer or ()) if merge else None
+        arguments = (self._objects, target.name, layers, target.part_count, objects, merged)
+        await self._commit_manifest(record, lambda: self._manifest.append_layers(*arguments))
+        if merge:
+            self._remove_merge(merge)
+
+    async def commit_finished_merge(self, min_age: float = 0.0) -> None:
+        """Commit a result of compaction by itself, if it has waited `min_age` seconds for a version.
+
+        Every replica must then synchronize before the next step.
+        """
+        if any(time.monotonic() - item.finished_at >= min_age for item in self._merges):
+            with self.start_attempt() as attempt:
+                target = self.get_target(attempt, self._membership.range_count)
+                await self.commit_layers(self.record, target, ())
+
+    def _remove_merge(self, merge: _Merge) -> None:
         removed_count = merge.end - merge.start - 1
         for later in self._merges[self._merges.index(merge) + 1 :]:
             later.start, later.end = later.start - removed_count, later.end - removed_count
@@ -276,6 +284,7 @@ class GroupStore:
                 range_count = self._membership.range_count
                 parts = await asyncio.to_thread(split_merge, whole, range_count, replicated_names)
                 merge.layer = await run_merges(parts, self._membership)
+                merge.finished_at = time.monotonic()
                 self.unreadable_object_names -= {
                     piece.extent.object_name for layer in layers for piece in layer
                 }

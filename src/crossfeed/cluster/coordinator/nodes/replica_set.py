@@ -15,7 +15,7 @@ import asyncio
 import logging
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from crossfeed.cluster.coordinator.nodes.membership import Membership
@@ -158,9 +158,7 @@ class ReplicaSet:
 
         Must not be called while a step is running.
         """
-        self._membership.refresh()
-        if head != self._head:
-            self._head, self._committed_at = head, time.monotonic()
+        self._set_head(head)
         if not self._has_had_runners:
             if (range_count := self._choose_first_range_count()) == len(self._next_ranges):
                 self._switch_ranges()  # `_find_states` tells the two lists apart by their lengths.
@@ -177,6 +175,23 @@ class ReplicaSet:
         for runner in ready:
             runner.was_quarantined = runner.worker.is_quarantined
         return ready
+
+    def synchronize_standbys(self, head: ManifestRef, runners: Sequence[ReplicaState]) -> bool:
+        """Move the loaded standbys toward `head`, while `runners` may be running a step.
+
+        Return false if `find_runners` has more to do: a range must move, or a replica must be loaded.
+        """
+        self._set_head(head)
+        is_stable = not self._next_ranges and len(self._ranges) == self._get_target_range_count()
+        placement = self._membership.get_build_placement(self._definition.group, len(self._ranges))
+        for states, placed, runner in zip(self._ranges, placement, runners, strict=True):
+            is_stable &= placed[:1] == [runner.worker] and len(placed) == len(states)
+            for state in map(states.get, placed):
+                if state is None or state.head is None or not state.worker.is_connected:
+                    is_stable = False
+                elif state is not runner and state.sync_started_at is None and state.is_sync_due():
+                    self._start_synchronization(state, head)
+        return is_stable
 
     def has_standby(self, range_index: int) -> bool:
         """Return whether the range is loaded on more than one worker."""
@@ -197,6 +212,11 @@ class ReplicaSet:
         self._membership.forget_single_range(self._definition.group)
         for state in _list_states(self._ranges + self._next_ranges):
             self._release_replica(state)
+
+    def _set_head(self, head: ManifestRef) -> None:
+        self._membership.refresh()
+        if head != self._head:
+            self._head, self._committed_at = head, time.monotonic()
 
     def _get_target_range_count(self) -> int:
         return 1 if self.needs_one_range else self._membership.range_count

@@ -3,7 +3,7 @@
 import asyncio
 import statistics
 import time
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 
 from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
 from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
@@ -54,6 +54,7 @@ async def run_step(
     may_forward: bool = False,
     fallback_workers: Collection[Worker] = (),
     has_healthy_standby: Callable[[int], bool] = lambda range_index: False,
+    prefetch_replies: Sequence[Awaitable[object]] = (),
 ) -> list[StepDone]:
     """Send each worker its request, and return the replies. The first failure ends the wait.
 
@@ -62,7 +63,8 @@ async def run_step(
     `fallback_workers` were chosen in spite of theirs, so for them `has_healthy_standby` must be true.
 
     With `may_forward`, the first worker of each group forwards the others' requests. The coordinator's
-    messages then grow only with the square root of the ranges.
+    messages then grow only with the square root of the ranges. With `prefetch_replies`, each range's request
+    follows its item of them, whose failure is the step's.
     """
 
     def must_be_replaced(index: int) -> bool:
@@ -75,6 +77,8 @@ async def run_step(
 
     async def run_range(worker: Worker, index: int) -> StepDone:
         try:
+            if prefetch_replies:
+                await prefetch_replies[index]
             return await worker.connection.request(requests[index], StepDone)
         except PeerUnreachableError as error:
             if error.address == worker.address:
@@ -94,8 +98,9 @@ async def run_step(
         return (await connection.request(request, GroupStepDone)).results
 
     groups, fallback_deadline = list_groups(len(workers)), time.monotonic() + _FALLBACK_TIMEOUT
+    may_forward &= len(groups) > 1
     # A range sends its lookups over the connection on which its request came.
-    if len(groups) == 1 or not may_forward or any(request.lookup_targets for request in requests):
+    if not may_forward or prefetch_replies or any(request.lookup_targets for request in requests):
         groups = [range(index, index + 1) for index in range(len(workers))]
     replies = [asyncio.ensure_future(run_ranges(group)) for group in groups]
     late_seconds = _LATE_SECONDS + _LATE_SECONDS_PER_RANGE * len(workers)
