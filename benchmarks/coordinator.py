@@ -14,7 +14,6 @@ import tempfile
 import time
 from pathlib import Path
 
-import msgspec
 from msgspec.structs import replace
 
 from crossfeed.catalog.groups import assign_groups
@@ -23,7 +22,7 @@ from crossfeed.cli.loading import speed_up_imports
 from crossfeed.cluster.coordinator.builds import phases
 from crossfeed.cluster.coordinator.builds.maintainer import GroupMaintainer
 from crossfeed.cluster.coordinator.builds.registry import Builds
-from crossfeed.cluster.coordinator.commits.group_store import GroupStore
+from crossfeed.cluster.coordinator.commits.group_store import GroupStore, open_group_record
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
 from crossfeed.cluster.coordinator.steps.pacing import VersionQueue
@@ -40,8 +39,6 @@ from crossfeed.planner.planner import plan_view
 from crossfeed.storage.encoding import Extent
 from crossfeed.storage.group_record import GroupRecord, Live
 from crossfeed.storage.layers import Piece, PieceKind
-from crossfeed.storage.metadata_store import ABSENT
-from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage, open_storage
 from crossfeed.storage.records import (
     CaptureRecord,
@@ -148,11 +145,12 @@ async def run_coordinator(config, shard_count, worker_count, table_count):
     base = open_storage(config)
     metadata = TwoPhaseMetadataStore(base, COORDINATOR_FENCE_KEY, 1)
     storage = PipelineStorage(base.pipeline_id, metadata, base.objects)
+    [(group, definitions)] = plan_catalog(config, shard_count).collect_groups().items()
     membership, segments = Membership(worker_count, 1, 60.0), SegmentCache(storage.objects)
     stragglers, queue = StragglerDetector(membership), VersionQueue(worker_count)
     builds = Builds(membership, segments, lambda: config, storage, stragglers, queue)
-    [(group, definitions)] = plan_catalog(config, shard_count).collect_groups().items()
-    record = OwnedRecord(metadata, get_view_key(group), create_live_record(group, definitions), ABSENT)
+    record = open_group_record(storage, ViewSnapshot(Catalog(), {}), group, 1)
+    record.write(create_live_record(group, definitions))
     maintainer = GroupMaintainer(definitions, GroupStore(storage, record, "view", membership), builds)
     builds.set_maintainers({group: maintainer})
 
@@ -165,7 +163,7 @@ async def run_coordinator(config, shard_count, worker_count, table_count):
         while True:
             await asyncio.sleep(0.25)
             membership.refresh()
-            maintainer.publish_reports()
+            maintainer.publish_reports(0.225)
 
     network = Network(config.cluster, "benchmark")
     address = await network.listen(Address("127.0.0.1", 0), None, handle_message)
@@ -184,13 +182,13 @@ async def run_coordinator(config, shard_count, worker_count, table_count):
     print(
         f"{version_count / DURATION_SECONDS:.1f} versions/s, "
         f"{1000 * (time.process_time() - first_cpu_time) / version_count:.1f} ms of CPU each, "
-        f"record {len(msgspec.msgpack.encode(record.value)):,} B"
+        f"record {len(metadata.get(get_view_key(group)).value):,} B"
     )
-    logging.disable()  # asyncio reports each connection that is open at the end.
     child.kill()
 
 
 def main(shard_count, worker_count, view_count="1", table_count="1"):
+    logging.disable()  # The views stop until the child has started, and its connections stay open at the end.
     with tempfile.TemporaryDirectory() as directory, EtcdCluster(Path(directory) / "etcd") as etcd:
         config = Config.model_validate(
             {

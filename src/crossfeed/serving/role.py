@@ -190,7 +190,7 @@ def _serve_views(
 ) -> Awaitable[object]:
     async def handle_message(connection: Connection, message: Message, payload: bytes) -> None:
         assert isinstance(message, ViewReport | GroupReport)
-        for report in message.reports if isinstance(message, GroupReport) else [message]:
+        for report in message.unpack() if isinstance(message, GroupReport) else [message]:
             source.receive_report(report)
 
     def handle_reader_message(reader: ReaderProcess, message: Any) -> Awaitable[Any] | None:

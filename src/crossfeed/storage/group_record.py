@@ -1,5 +1,8 @@
 """The record of a group, and what readers of each of its views derive from it."""
 
+from collections.abc import Iterable, Sequence
+from itertools import chain
+
 import msgspec
 from msgspec.structs import replace
 
@@ -120,14 +123,10 @@ class GroupRecord(msgspec.Struct, frozen=True, tag=True):
         sets = [self.mirror_sets[build] for build in definition.mirror_sets]
         if len(sets) == 1 or not all(item.cursors for item in sets):
             return sets[0].cursors if len(sets) == 1 else ()
-        cursors: dict[ShardId, Cursor] = {}
-        for cursor in (cursor for item in sets for cursor in item.cursors):
-            other = cursors.setdefault(cursor.shard_id, cursor)
-            if cursor.position.log_offset < other.position.log_offset:
-                cursors[cursor.shard_id] = cursor
-            elif cursor.position.log_offset == other.position.log_offset and cursor is not other:
-                cursors[cursor.shard_id] = _merge_cursors(other, cursor, definition)
-        return tuple(cursors.values())
+        by_source: dict[str, list[tuple[Cursor, ...]]] = {}
+        for item in sets:  # A shared mirror has the shards of one source.
+            by_source.setdefault(item.cursors[0].shard_id.source, []).append(item.cursors)
+        return tuple(chain.from_iterable(_find_lowest(tuples, definition) for tuples in by_source.values()))
 
     def describe_build(self, definition: ViewDefinition) -> ViewRecord:
         """Return the record that readers of the build get."""
@@ -173,6 +172,20 @@ class GroupRecord(msgspec.Struct, frozen=True, tag=True):
             unpublished=replace(record, version=phase.version),
             stale_cause=phase.cause,
         )
+
+
+def _find_lowest(tuples: Sequence[tuple[Cursor, ...]], definition: ViewDefinition) -> Iterable[Cursor]:
+    first, *others = tuples
+    if not others or (tuples.count(first) == len(tuples) and not any(c.position.table_texts for c in first)):
+        return first
+    cursors: dict[ShardId, Cursor] = {}
+    for cursor in chain.from_iterable(tuples):
+        other = cursors.setdefault(cursor.shard_id, cursor)
+        if cursor.position.log_offset < other.position.log_offset:
+            cursors[cursor.shard_id] = cursor
+        elif cursor.position.log_offset == other.position.log_offset and cursor is not other:
+            cursors[cursor.shard_id] = _merge_cursors(other, cursor, definition)
+    return cursors.values()
 
 
 def _merge_cursors(first: Cursor, second: Cursor, definition: ViewDefinition) -> Cursor:

@@ -29,7 +29,15 @@ class OwnedRecord(Generic[ValueT]):
         write_error: Why the running `write` is being retried.
     """
 
-    def __init__(self, metadata: MetadataStore, key: str, value: ValueT, revision: int) -> None:
+    def __init__(
+        self,
+        metadata: MetadataStore,
+        key: str,
+        value: ValueT,
+        revision: int,
+        encode: Callable[[ValueT], bytes] = msgspec.msgpack.encode,
+    ) -> None:
+        self._encode = encode
         self._metadata = metadata
         self._key = key
         self.value = value
@@ -58,7 +66,7 @@ class OwnedRecord(Generic[ValueT]):
         Raises only `FencedError` and `MetadataRefusedError`, or without `waits_for_copy` also
         `HistoryCopyError`, after which the record is unchanged.
         """
-        encoded = msgspec.msgpack.encode(value)
+        encoded = self._encode(value)
         is_outcome_unknown = False
         while True:
             try:

@@ -4,7 +4,7 @@
 |---|---|---|
 | `pipeline` | `PipelineRecord` | The first process to start |
 | `views/catalog` | `Catalog` | The coordinator |
-| `views/builds/GROUP` | `GroupRecord`, or a `ViewRecord` of format 2 | The coordinator |
+| `views/builds/GROUP` | `GroupRecord`, which may be packed, or a `ViewRecord` of format 2 | The coordinator |
 | `captures/SOURCE/SHARD` | `CaptureRecord` | That shard's capture |
 | `exports/DIGEST` | `ExportRecord` | The exporter |
 | `status` | `PipelineStatus`, compressed | The active coordinator's monitoring |
@@ -38,6 +38,7 @@ from crossfeed.storage.build_records import list_shards as list_shards
 from crossfeed.storage.group_record import GroupRecord
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 from crossfeed.storage.owned_record import read_record
+from crossfeed.storage.packed_records import PackedGroupRecord
 from crossfeed.storage.segments import Stream
 
 FORMAT_VERSION = 3
@@ -370,5 +371,7 @@ class _TaggedRecord(msgspec.Struct):
 def _decode_view_entry(key: str, value: bytes) -> Any:
     if key == CATALOG_KEY:
         return msgspec.msgpack.decode(value, type=Catalog)
-    is_group = msgspec.msgpack.decode(value, type=_TaggedRecord).type == GroupRecord.__name__
-    return msgspec.msgpack.decode(value, type=GroupRecord if is_group else ViewRecord)
+    tag = msgspec.msgpack.decode(value, type=_TaggedRecord).type
+    if tag == PackedGroupRecord.__name__:
+        return msgspec.msgpack.decode(value, type=PackedGroupRecord).unpack()
+    return msgspec.msgpack.decode(value, type=GroupRecord if tag == GroupRecord.__name__ else ViewRecord)

@@ -15,6 +15,7 @@ import msgspec
 
 from crossfeed.model.addresses import Address
 from crossfeed.storage.metadata_store import Entry
+from crossfeed.storage.packed_records import PackedRecords
 from crossfeed.storage.records import ViewRecord
 
 SERVING_PREFIX = "serving/"
@@ -32,10 +33,10 @@ def get_served_key(view_name: str) -> str:
 
 
 class ServedGroup(msgspec.Struct, frozen=True):
-    """`epoch` is the coordinator that owns the record, and `records` are by view name."""
+    """`epoch` is the coordinator that owns the record. `records` has one for each view name."""
 
     epoch: int
-    records: dict[str, ViewRecord]
+    records: PackedRecords
 
 
 def get_served_rank(record: ViewRecord) -> tuple[int, int, int, int]:
@@ -50,7 +51,7 @@ def decode_served_records(entries: Mapping[str, Entry]) -> dict[str, ViewRecord]
         if key.startswith(SERVED_RECORD_PREFIX):
             records.append(msgspec.msgpack.decode(entry.value, type=ViewRecord))
         elif key.startswith(SERVED_GROUP_PREFIX):
-            records += msgspec.msgpack.decode(entry.value, type=ServedGroup).records.values()
+            records += msgspec.msgpack.decode(entry.value, type=ServedGroup).records.unpack()
     return {record.name: record for record in sorted(records, key=get_served_rank)}
 
 

@@ -2,11 +2,14 @@
 
 import asyncio
 import threading
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
+from crossfeed.cluster.coordinator.builds.phases import set_builds, set_mirror_sets
 from crossfeed.cluster.coordinator.builds.transitions import BuildState
 from crossfeed.cluster.coordinator.commits.group_store import GroupStore, open_group_record
 from crossfeed.cluster.coordinator.nodes.membership import Membership
@@ -14,19 +17,21 @@ from crossfeed.cluster.coordinator.nodes.replica_set import ReplicaSet, ReplicaS
 from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
 from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
 from crossfeed.cluster.coordinator.steps.attempts import VersionChain
+from crossfeed.cluster.coordinator.steps.scheduling import StepInput
 from crossfeed.cluster.coordinator.steps.version_planner import PlannedStep, PlannedVersion, VersionPlanner
-from crossfeed.cluster.transport.messages import ReplicaId, StepDone
+from crossfeed.cluster.transport.messages import Done, FlushWrites, ReplicaId, RunStep, StageInputs, StepDone
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import split_partitions
-from crossfeed.storage.encoding import read_table
+from crossfeed.storage.encoding import Extent, read_table
 from crossfeed.storage.layers import LayerWriter, PieceKind
 from crossfeed.storage.manifest import read_manifest
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import ViewDefinition, read_view_snapshot
+from crossfeed.storage.segments import SegmentPart
 from tests.planner.catalog import plan_sql
 
 DEFINITION = ViewDefinition("view", 1, "", (), plan_sql("SELECT order_id FROM erp.orders"))
@@ -59,14 +64,14 @@ class GatedStore(LocalObjectStore):
         return StepDone(pieces, 1, deferred_data=data)
 
 
-def commit_two_versions(storage, run=asyncio.run, membership=None, replicas=None):
+def create_chain(storage, membership=None, replicas=None):
     compile_kernels()
     membership = membership or Membership(RANGE_COUNT, 0, 0.0)
     record = open_group_record(storage, read_view_snapshot(storage.metadata), 1, 1)
     record.write(record.value)
     store = GroupStore(storage, record, "view", membership)
     worker = Worker(SimpleNamespace(request=storage.objects.run_step), None)
-    chain = VersionChain(
+    return VersionChain(
         store,
         replicas or ReplicaSet(DEFINITION, membership),
         [ReplicaState(worker, ReplicaId(1, RANGE_COUNT, index), 0, False) for index in range(RANGE_COUNT)],
@@ -75,6 +80,11 @@ def commit_two_versions(storage, run=asyncio.run, membership=None, replicas=None
         ClusterConfig(),
         BuildState(),
     )
+
+
+def commit_two_versions(storage, run=asyncio.run, membership=None, replicas=None):
+    chain = create_chain(storage, membership, replicas)
+    store = chain.store
 
     def plan_version(parent):
         return PlannedVersion([PlannedStep()], parent)
@@ -178,3 +188,67 @@ def test_successor_leaves_a_worker_that_was_demoted_during_its_parent(tmp_path):
             storage, lambda chain: asyncio.run(asyncio.wait_for(chain, 30)), membership, replicas
         )
     assert read_view_snapshot(storage.metadata).groups[1].version == 1
+
+
+class BackfillWorkers(LocalObjectStore):
+    """No step ends before the two next chunks are being staged, and no flush before the next step begins."""
+
+    CHUNK_COUNT = 6
+
+    def __init__(self, root, failing_type):
+        super().__init__(root)
+        self.failing_type, self.staged_chunks, self.joined_chunks = failing_type, {}, {}
+
+    async def run_step(self, request, reply_type):
+        if isinstance(request, FlushWrites):
+            chunk = self.joined_chunks[request.attempt]
+            is_last = chunk + 1 == (3 if self.failing_type is StageInputs else self.CHUNK_COUNT)
+            while not is_last and chunk + 1 not in self.joined_chunks.values():
+                await asyncio.sleep(0.001)
+        elif isinstance(request, StageInputs):
+            self.staged_chunks |= {request.attempt: extent.offset for _, extent in request.reads}
+            while (chunk := self.staged_chunks.get(request.attempt)) is None:
+                await asyncio.sleep(0.001)
+        else:
+            assert request.defers_writes == bool(request.staged_attempt)
+            assert not (request.staged_attempt and request.reads)
+            chunk = self.joined_chunks[request.attempt] = self.staged_chunks.get(request.staged_attempt, 0)
+            while min(chunk + 2, self.CHUNK_COUNT - 1) not in self.staged_chunks.values():
+                await asyncio.sleep(0.001)
+        if type(request) is self.failing_type and chunk == 3:
+            raise TransientError("the worker is lost")
+        return StepDone((), request.step.first_row_id + 10) if isinstance(request, RunStep) else Done()
+
+
+def load_chunks(storage):
+    """The version that loads the chunk after the last one also changes another field."""
+
+    async def plan_chunks(parent):
+        mirror_set = parent.mirror_sets[1]
+        index = mirror_set.loaded_chunk_counts.get("orders/0", 0)
+        mirror_set = replace(mirror_set, loaded_chunk_counts={"orders/0": index + 1})
+        if index == BackfillWorkers.CHUNK_COUNT:
+            mirror_set = replace(mirror_set, version=1)
+        part = SegmentPart(Extent("chunk", index, 1, 0), 1, 1, False)
+        step = PlannedStep(StepInput([[(("orders", 0), part)]]))
+        return PlannedVersion([step], set_mirror_sets(parent, mirror_set))
+
+    async def commit_versions():
+        base = set_builds(chain.store.record, {1: DEFINITION}, ())
+        await chain.commit_versions(base, await plan_chunks(base), None, lambda: None, plan_chunks)
+
+    chain = create_chain(storage)
+    chain.planner.definitions = {1: DEFINITION}
+    asyncio.run(asyncio.wait_for(commit_versions(), 120))
+
+
+@pytest.mark.parametrize("failing_type", [None, StageInputs, RunStep, FlushWrites])
+def test_backfill_overlaps_staging_joins_and_flushes_and_commits_only_durable_chunks(tmp_path, failing_type):
+    workers = BackfillWorkers(tmp_path / "objects", failing_type)
+    storage = PipelineStorage("pipeline", SqliteMetadataStore(tmp_path / "metadata"), workers)
+    with pytest.raises(TransientError) if failing_type else nullcontext():
+        load_chunks(storage)
+    record, chunk_count = read_view_snapshot(storage.metadata).groups[1], 3 if failing_type else 6
+    assert record.mirror_sets[1].loaded_chunk_counts == {"orders/0": chunk_count}
+    assert (record.next_row_id, record.manifest.sequence) == (1 + 10 * chunk_count, chunk_count)
+    assert record.mirror_sets[1].version is None

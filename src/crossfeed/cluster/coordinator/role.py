@@ -149,7 +149,7 @@ class _ActiveCoordinator:
             groups = list(self._builds.maintainers)
             for start in range(0, len(groups) or 1, _REPORTS_PER_INTERVAL):
                 for group in self._builds.maintainers.keys() & groups[start : start + _REPORTS_PER_INTERVAL]:
-                    self._builds.maintainers[group].publish_reports()
+                    self._builds.maintainers[group].publish_reports(_REPORT_INTERVAL * 0.9)
                 await asyncio.sleep(_REPORT_INTERVAL)
 
     async def _fail_if_partitioned_from_workers(self) -> None:

@@ -19,6 +19,7 @@ from crossfeed.model.status import EgressTotal, SnapshotId, ViewStatus
 from crossfeed.storage.encoding import Extent
 from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import ManifestRef
+from crossfeed.storage.packed_records import PackedRecords
 from crossfeed.storage.records import CaptureRecord, Catalog, ShardId, ViewRecord, get_view_key
 from crossfeed.storage.segments import Segment
 from crossfeed.storage.serving_records import QueryShard
@@ -276,9 +277,18 @@ class ViewReport(_Message, frozen=True):
 
 
 class GroupReport(_Message, frozen=True):
-    """The reports of all views of a shared group, from one commit."""
+    """The reports of all views of a shared group, from one commit. `states` has their other fields."""
 
-    reports: list[ViewReport]
+    records: PackedRecords
+    states: list[tuple[str, bool, tuple[AccessReport, ...]]]
+
+    @staticmethod
+    def pack(reports: list[ViewReport]) -> "GroupReport":
+        states = [(item.message, item.is_stopped, item.access) for item in reports]
+        return GroupReport(PackedRecords.pack(item.record for item in reports), states)
+
+    def unpack(self) -> list[ViewReport]:
+        return [ViewReport(r, *state) for r, state in zip(self.records.unpack(), self.states, strict=True)]
 
 
 class QueryNodeReport(_Message, frozen=True):

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -68,6 +69,7 @@ class GroupMaintainer:
         self._membership = builds.membership
         self._replicas = ReplicaSet(next(iter(definitions.values())), builds.membership)
         self._reporter = GroupReporter(builds, self.planner)
+        self._reported_at = -math.inf
         self._latest = store.record  # The committed record, with newer `complete_at` times.
         self._state = transitions.BuildState()
         self._stop_causes: dict[int, str] = {}
@@ -113,8 +115,11 @@ class GroupMaintainer:
             if not definition.imports
         )
 
-    def publish_reports(self) -> None:
-        self._reporter.publish_reports(self._latest, self._state.error, self._stop_causes)
+    def publish_reports(self, min_interval: float = 0.0) -> None:
+        """Do nothing if the last reports are under `min_interval` seconds old."""
+        if (now := time.monotonic()) - self._reported_at >= min_interval:
+            self._reported_at = now
+            self._reporter.publish_reports(self._latest, self._state.error, self._stop_causes)
 
     def is_taking_over(self, build: int) -> bool:
         return self._state.is_taking_over and build in self._successors

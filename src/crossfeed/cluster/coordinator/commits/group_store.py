@@ -27,6 +27,7 @@ from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import Manifest, ManifestRef, MergedLayers, choose_part_count, read_manifest
 from crossfeed.storage.metadata_store import ABSENT
 from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.packed_records import encode_group_record
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import ViewSnapshot, get_view_key
 
@@ -59,10 +60,9 @@ def open_group_record(
 
     A new group's first commit creates it. A write here would block the catalog while the bucket is full.
     """
-    key = get_view_key(group)
-    if stored := views.groups.get(group):
-        return OwnedRecord(storage.metadata, key, replace(stored, epoch=epoch), views.record_revisions[group])
-    return OwnedRecord(storage.metadata, key, GroupRecord(group, epoch), ABSENT)
+    record = replace(views.groups.get(group) or GroupRecord(group, epoch), epoch=epoch)
+    revision = views.record_revisions.get(group, ABSENT)
+    return OwnedRecord(storage.metadata, get_view_key(group), record, revision, encode_group_record)
 
 
 class GroupStore:

@@ -202,8 +202,9 @@ class Membership(WorkerPool):
     def publish_group(self, reports: list[ViewReport]) -> None:
         self.view_reports |= {report.record.build: report for report in reports}
         self.serving_changed.set()
+        message = GroupReport.pack(reports)
         for connection in self.gateways:
-            connection.notify(GroupReport(reports))
+            connection.notify(message)
 
     def set_catalog_revision(self, revision: int) -> None:
         """Call once every maintainer has its definition from that catalog.

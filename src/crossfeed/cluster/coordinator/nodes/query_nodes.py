@@ -30,6 +30,7 @@ from crossfeed.cluster.transport.messages import HandoverDone, QueryNodeReport, 
 from crossfeed.model.status import LOADING_MESSAGE, SnapshotId
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord, read_record
+from crossfeed.storage.packed_records import PackedRecords
 from crossfeed.storage.records import Catalog, ViewRecord
 from crossfeed.storage.serving_records import (
     DIRECTORY_KEY,
@@ -197,7 +198,8 @@ class QueryNodeCoordinator:
             elif newest is record:
                 groups[record.shared_group][name] = record
         values |= {
-            f"{SERVED_GROUP_PREFIX}{g}": ServedGroup(self._epoch, items) for g, items in groups.items()
+            f"{SERVED_GROUP_PREFIX}{g}": ServedGroup(self._epoch, PackedRecords.pack(items.values()))
+            for g, items in groups.items()
         }
         await asyncio.gather(*(self._write_record(key, value) for key, value in values.items()))
         for key in self._group_keys - values.keys():

@@ -190,11 +190,11 @@ class VersionChain:
             ) -> _ComputedVersion | None:
                 if prefetcher:
                     successor = await prefetcher.pop_successor(parent.record)
-                    return successor and await compute_version(parent.record, *successor)
+                    return await compute_version(parent.record, *successor) if successor else None
                 delay = parent.started_at + self.config.version_interval_seconds - time.monotonic()
                 await asyncio.wait([commit], timeout=delay if is_reversible else None)
                 planned = None if commit.done() else await plan_successor(parent.record)
-                return planned and await compute_version(parent.record, planned)
+                return await compute_version(parent.record, planned) if planned else None
 
             version: _ComputedVersion | None = await compute_version(base, first)
             while version:
