@@ -6,7 +6,7 @@ all ranges have the same rounds.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Generator, Mapping, Sequence
+from collections.abc import Collection, Generator, Iterator, Mapping, Sequence
 from graphlib import TopologicalSorter
 from typing import Any
 
@@ -17,6 +17,7 @@ from crossfeed.engine.graph import list_operators
 from crossfeed.engine.mirrors.change_routing import stage_inputs
 from crossfeed.engine.mirrors.partial_mirror import Lookups
 from crossfeed.engine.operators.base import ExclusiveRound, Operator, OperatorResult, OperatorRun, RangeState
+from crossfeed.engine.relations.error_causes import sample_cell_errors
 from crossfeed.engine.relations.layout import RelationLayout, build_layouts
 from crossfeed.engine.relations.relation import Relation
 from crossfeed.engine.step import Step, StepContext, StepResult, WriteDelta
@@ -25,7 +26,7 @@ from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import DataError
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
-from crossfeed.model.row_errors import merge_errors
+from crossfeed.model.row_errors import NO_ERRORS, ViewErrors, merge_errors
 
 _PLAIN_STEP = Step(0, has_partial_moves=False, is_exact=True)
 
@@ -56,6 +57,7 @@ class Dataflow:
         """
         self.layouts = {name: layout for plan in plans for name, layout in build_layouts(plan).items()}
         self._mirrors = list({mirror.name: mirror for plan in plans for mirror in plan.mirrors}.values())
+        self._read_columns = {plan.view.name: dict(plan.read_columns) for plan in plans}
         view_names = {plan.view.name for plan in plans}
         for name in self.relations.keys() - self.layouts.keys():
             del self.relations[name]
@@ -113,12 +115,9 @@ class Dataflow:
             name: Delta.from_tables([item.deleted for item in items], [item.inserted for item in items])
             for name, items in parts.items()
         }
+        errors = {name: merge_errors(self._iterate_errors(name, results)) for name in self._operator_names}
         for relation in self.relations.values():
             relation.end_step()
-        errors = {
-            view_name: merge_errors(results[name].errors for name in names)
-            for view_name, names in self._operator_names.items()
-        }
         reports = self._hot_key_rules.merge_reports(context.hot_key_reports, step.hot_keys)
         return StepResult(
             deltas, context.next_row_id + 1, context.lookups, reports, errors, context.watermarks
@@ -151,6 +150,15 @@ class Dataflow:
                 relation.roll_back(version)
             self._clear_caches()
             self._last_version = version
+
+    def _iterate_errors(self, view_name: str, results: Mapping[str, OperatorResult]) -> Iterator[ViewErrors]:
+        for name in self._operator_names[view_name]:
+            if (errors := results[name].errors) is NO_ERRORS:
+                continue
+            if errors.cells.count and (columns := self._read_columns[view_name].get(name)) is not None:
+                names = [item for item in self.layouts[name].companion_names if item in columns]
+                errors = ViewErrors(cells=sample_cell_errors(self.relations[name], self.layouts[name], names))
+            yield errors
 
     def _clear_caches(self) -> None:
         for operator in self.operators.values():

@@ -236,11 +236,13 @@ class Plan(msgspec.Struct, frozen=True):
         mirrors: In backfill order. A table that drives a join comes after the tables joined to it, so
             that backfill writes each view row once.
         stages: In dependency order. Mirror and stage names are unique and match `[a-z0-9_]+`.
+        read_columns: The names of some shared mirrors, each with the columns whose errors the view lists.
     """
 
     mirrors: tuple[Mirror, ...]
     stages: tuple[Stage | Operation, ...]
     binding: Binding | None = None
+    read_columns: tuple[tuple[str, tuple[str, ...]], ...] = ()
 
     @property
     def columns(self) -> tuple[Column, ...]:

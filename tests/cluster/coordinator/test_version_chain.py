@@ -206,7 +206,8 @@ class BackfillWorkers(LocalObjectStore):
             while not is_last and chunk + 1 not in self.joined_chunks.values():
                 await asyncio.sleep(0.001)
         elif isinstance(request, StageInputs):
-            self.staged_chunks |= {request.attempt: extent.offset for _, extent in request.reads}
+            for _, extent in request.reads:
+                self.staged_chunks[request.attempt] = extent.offset
             while (chunk := self.staged_chunks.get(request.attempt)) is None:
                 await asyncio.sleep(0.001)
         else:

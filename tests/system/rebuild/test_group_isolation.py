@@ -100,3 +100,48 @@ def test_loading_mirror_loses_a_column_that_only_a_dropped_view_has_read(shop):
         shop.execute("ALTER TABLE returns DROP COLUMN note; DELETE FROM returns WHERE id = 1")
         shop.pipeline.wait_for(lambda: "has no column 'note'" in shop.pipeline.log_path.read_text())
     shop.wait_until_exact()
+
+
+def test_view_lists_only_the_error_cells_of_its_own_columns(shop):
+    shop.set_views(**VIEWS)
+    shop.execute("UPDATE orders SET balance = 'NaN' WHERE id = 9")
+    sql = "SELECT DISTINCT view_name, column_name FROM crossfeed.errors"
+    shop.pipeline.wait_for(lambda: shop.pipeline.query(sql))
+    shop.update_orders()
+    shop.wait_until_exact("amounts", "total")
+    assert shop.pipeline.query(sql) == [("balance", "balance")]
+    shop.execute("UPDATE orders SET balance = 9 WHERE id = 9")
+    shop.wait_until_exact()
+
+
+def test_change_that_a_mirror_cannot_apply_stops_only_its_readers(shop):
+    shop.execute("CREATE TABLE events (id int); ALTER TABLE events REPLICA IDENTITY FULL")
+    shop.set_views(**VIEWS, event_count="SELECT count(*) AS n FROM shop.events")
+    shop.wait_until_exact()
+    [mirror] = [build for name, build in shop.list_mirrors() if name == "orders"]
+    persistence_sql = "UPDATE pg_class SET relpersistence = '{}' WHERE oid = 'events'::regclass"
+    shop.execute(
+        f"{persistence_sql.format('u')}; INSERT INTO events VALUES (1), (2); {persistence_sql.format('p')}"
+    )
+    shop.execute("DELETE FROM events WHERE id = 1; UPDATE orders SET amount = 77 WHERE id = 1")
+    shop.wait_until_exact()
+    wait_until_grouped(shop)
+    assert shop.pipeline.read_views().mirror_records[mirror].repair_counts == {}
+
+
+def test_views_that_read_each_other_share_a_group_by_default(shop):
+    def read_groups():
+        return dict(shop.pipeline.query("SELECT view_name, group_name FROM crossfeed.views") or ())
+
+    shop.view_settings |= dict.fromkeys(["balances", "balance_sum"], "")
+    shop.set_views(**VIEWS, balances="SELECT id, balance FROM shop.orders")
+    shop.wait_until_exact()
+    shop.set_views(**shop.views, balance_sum="SELECT sum(balance) AS balance FROM balances")
+    shop.wait_until_exact()
+    shop.execute("UPDATE orders SET balance = 9e37 WHERE id < 4")
+    shop.pipeline.wait_for_status("balance_sum", "stale", "38 digits")
+    shop.wait_until_exact("balances")
+    shop.execute("UPDATE orders SET balance = 5 WHERE id < 4")
+    expected = dict.fromkeys(VIEWS, "sales") | dict.fromkeys(["balances", "balance_sum"], "balances")
+    shop.pipeline.wait_for(lambda: read_groups() == expected)
+    shop.wait_until_exact()

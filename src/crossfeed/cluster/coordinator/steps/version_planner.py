@@ -95,7 +95,11 @@ class VersionPlanner:
     def set_definitions(self, definitions: phases.Definitions) -> None:
         self.definitions = definitions
         self._views = [item for item in definitions.values() if not item.is_shared_mirror]
-        self.plans = tuple(item.plan for item in self._views if not item.is_excluded)
+        self.plans = tuple(
+            replace(item.plan, read_columns=tuple(item.read_columns.items()))
+            for item in self._views
+            if not item.is_excluded
+        )
         self.mirror_sets = {
             build: self.mirror_sets.get(build) or MirrorSet(item, self._builds)
             for build, item in definitions.items()
