@@ -23,7 +23,7 @@ def choose_default_groups(
 ) -> dict[str, str]:
     """Return the group's name, by the name of each of `views` that gets a default group.
 
-    `views` are the newest builds, oldest first. `read_views` has each view's name and those that it reads.
+    `views` are the newest builds, in order. `read_views` has each view's name and those that it reads.
     """
 
     def list_inputs(view: ViewDefinition) -> set[tuple[str, str]]:

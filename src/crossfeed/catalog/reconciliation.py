@@ -162,7 +162,7 @@ class _Reconciliation:
                 d.name: d
                 for d in choose_origins(self._config, self._added.values(), self._definitions, self._stored)
             }
-            views = sorted(newest.values(), key=lambda item: item.build)
+            views = [newest[name] for name in self._config.served_views if name in newest]
             names = choose_default_groups(self._config, views, self._definitions, read_views)
             # An isolated build runs alone until it is published, and is then no longer current.
             lone_names = {

@@ -118,7 +118,7 @@ def test_change_that_a_mirror_cannot_apply_stops_only_its_readers(shop):
     shop.execute("CREATE TABLE events (id int); ALTER TABLE events REPLICA IDENTITY FULL")
     shop.set_views(**VIEWS, event_count="SELECT count(*) AS n FROM shop.events")
     shop.wait_until_exact()
-    [mirror] = [build for name, build in shop.list_mirrors() if name == "orders"]
+    mirrors = [build for name, build in shop.list_mirrors() if name == "orders"]
     persistence_sql = "UPDATE pg_class SET relpersistence = '{}' WHERE oid = 'events'::regclass"
     shop.execute(
         f"{persistence_sql.format('u')}; INSERT INTO events VALUES (1), (2); {persistence_sql.format('p')}"
@@ -126,7 +126,8 @@ def test_change_that_a_mirror_cannot_apply_stops_only_its_readers(shop):
     shop.execute("DELETE FROM events WHERE id = 1; UPDATE orders SET amount = 77 WHERE id = 1")
     shop.wait_until_exact()
     wait_until_grouped(shop)
-    assert shop.pipeline.read_views().mirror_records[mirror].repair_counts == {}
+    records = shop.pipeline.read_views().mirror_records
+    assert mirrors and not any(records[build].repair_counts for build in mirrors)
 
 
 def test_views_that_read_each_other_share_a_group_by_default(shop):
