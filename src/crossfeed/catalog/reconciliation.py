@@ -34,7 +34,7 @@ from crossfeed.planner.access import add_reductions
 from crossfeed.planner.cost_model import can_shrink_mirrors
 from crossfeed.planner.plan_cost import is_worth_rebuilding
 from crossfeed.planner.planner import plan_view
-from crossfeed.planner.references import find_all_references
+from crossfeed.planner.references import find_references
 from crossfeed.storage.definition_records import (
     DefinitionRequest,
     accept_request,
@@ -153,8 +153,8 @@ class _Reconciliation:
 
     def _plan_default_groups(self) -> dict[str, str]:
         """Return `choose_default_groups`, and add a successor for each view that has run alone until now."""
-        references = find_all_references(self._config.view_sql)
-        read_views = {name: item.view_names for name, item in references.items()}
+        view_sql = self._config.view_sql
+        read_views = {name: find_references(name, view_sql).view_names for name in self._config.served_views}
         moved_names: set[str] = set()
         while True:
             newest = {d.name: d for name in self._config.served_views for d in self._list_kept_builds(name)}
