@@ -22,6 +22,9 @@ later_phases = [{ start_seconds = 15, mix = "refreshes", queries_per_second = 10
 late_logs = [{ source = "tms", delay_seconds = 5, start_seconds = 10, end_seconds = 20 }]
 size = { orders = 20000, shipments = 6000 }
 load = { orders = 300, shipments = 100, fanout_interval_seconds = 10, rate_card_interval_seconds = 20 }
+group_name = "freight"
+upper_views.tiers = "SELECT tier, count(*) AS order_count, sum(amount) AS amount FROM freight GROUP BY tier"
+upper_views.totals = "SELECT sum(order_count) AS order_count, max(amount) AS amount FROM tiers"
 settings.cluster = { version_interval_seconds = 0.5 }
 settings.gateway = { shard_count = 2 }
 limits.warehouse = { queries_per_second = 5500 }
@@ -54,7 +57,7 @@ def test_sharded_run_is_exact_through_a_rolling_restart(tmp_path):
             resources.callback(process.terminate)
         report, _ = processes[0].communicate(timeout=600)
         assert [process.wait(60) for process in processes] == [0, 0], report
-    assert "3 samples checked; 0 violations" in report
+    assert "5 samples checked; 0 violations" in report
     assert report.count("0 of 15 sampled answers are wrong") == 2
     assert "Load with 10 queries/s of the refreshes mix" in report
     assert float(re.search(r"Lag of tms: .* max ([\d.]+) s", report)[1]) >= 4

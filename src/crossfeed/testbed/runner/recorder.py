@@ -18,8 +18,10 @@ from collections import deque
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 
 import psycopg
+from psycopg import sql
 
 from crossfeed.model.errors import DataError
+from crossfeed.testbed.environment import FREIGHT_VIEW_NAME
 from crossfeed.testbed.oracle import SourceShard, read_sample
 from crossfeed.testbed.record import parse_position
 from crossfeed.testbed.runner.history import (
@@ -85,7 +87,9 @@ class _Client:
         self._connection: psycopg.Connection | None = None
         self._warnings: list[str] = []
 
-    def record_read(self, gateway_index: int, sampled_view: str | None = None) -> Read:
+    def record_read(
+        self, gateway_index: int, sampled_view: str | None = None, polled_view: str | None = None
+    ) -> Read:
         """Read from the open connection, or from a new one to `gateway_index`."""
         invoked_at, rows, contents, message = time.time(), [], None, None
         try:
@@ -93,7 +97,7 @@ class _Client:
             with _abort_after(connection, self._timeout_seconds):
                 invoked_at = time.time()
                 if sampled_view is None:
-                    rows = read_positions(connection)
+                    rows = read_positions(connection, polled_view)
                 else:
                     rows, contents = self._read_contents(connection, sampled_view)
         except (psycopg.Error, DataError) as error:
@@ -223,7 +227,13 @@ class HistoryRecorder:
         return len(ready_indexes) >= self._polled_gateway_count
 
     def _has_all_views(self, read: Read) -> bool:
-        return {row.view_name for row in read.rows} >= set(self._view_names)
+        polled_view = self._get_polled_view()
+        return {row.view_name for row in read.rows} >= set([polled_view] if polled_view else self._view_names)
+
+    def _get_polled_view(self) -> str | None:
+        """A group's views advance together, and the positions of all would disturb a measurement."""
+        is_one_enough = self._is_measuring and self._scenario.group_name and self._history.backfilled_at
+        return FREIGHT_VIEW_NAME if is_one_enough else None
 
     def _create_client(self, name: str, timeout_seconds: float = _REQUEST_TIMEOUT_SECONDS) -> _Client:
         return _Client(name, self._scenario, self._urls, self._save_read, timeout_seconds)
@@ -242,7 +252,7 @@ class HistoryRecorder:
         interval_seconds = _MEASURING_POLL_INTERVAL_SECONDS if self._is_measuring else _POLL_INTERVAL_SECONDS
         with contextlib.closing(self._create_client(FAILOVER_CLIENT, _FAILOVER_TIMEOUT_SECONDS)) as client:
             while not stop_event.wait(interval_seconds):
-                if not self._has_all_views(client.record_read(index)):
+                if not self._has_all_views(client.record_read(index, polled_view=self._get_polled_view())):
                     client.close()
                     index = (index + 1) % len(self._urls)
 
@@ -280,10 +290,12 @@ def read_view_states(url: str) -> list[tuple[int | None, str | None]]:
         return []
 
 
-def read_positions(connection: psycopg.Connection) -> list[PositionRow]:
+def read_positions(connection: psycopg.Connection, view_name: str | None = None) -> list[PositionRow]:
+    condition = sql.SQL(" WHERE view_name = {}").format(view_name) if view_name else sql.SQL("")
+    rows = connection.execute(sql.SQL(_POSITIONS_SQL) + condition)
     return [
         PositionRow(view, version, source, shard, generation, parse_position(source, text), lag, status)
-        for view, version, source, shard, generation, text, lag, status in connection.execute(_POSITIONS_SQL)
+        for view, version, source, shard, generation, text, lag, status in rows
     ]
 
 

@@ -56,5 +56,6 @@ def format_config(layout: Layout, local_directory: Path) -> str:
         sections[name] = sections.get(name, {}) | settings
     urls = {source: list(map(get_source_url, layout.members[source])) for source in SOURCE_TABLES}
     options = get_warehouse_options(layout, PIPELINE_PORT_OFFSET)
-    text = format_sources_and_views(urls, layout.scenario.views, {"warehouse": {"storage_options": options}})
+    scenario, source_settings = layout.scenario, {"warehouse": {"storage_options": options}}
+    text = format_sources_and_views(urls, scenario.views, source_settings, scenario.group_name)
     return text + format_sections(sections)

@@ -62,17 +62,20 @@ class LateLog(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class HostsScenario(Scenario, frozen=True, kw_only=True):
-    """A scenario file. Each row of its views must derive from one order (see `shard.py`).
+    """A scenario file. Each row of `freight` and `extra_views` must derive from one order (see `shard.py`).
 
     Attributes:
         groups: Without the role `capture`, each source shard's host runs its capture.
         start_delay_seconds: The time that hosts get to start their writers, once the view is served.
+        upper_views: Views of any kind that read only `freight` and each other, as SQL by name. To check
+            them, the director holds all rows of `freight`.
         limits: By source, query limits in place of the defaults.
         settings: Further keys of the pipeline's configuration, by section.
     """
 
     groups: list[HostGroup]
     duration_seconds: Duration
+    upper_views: dict[str, str] = {}
     outages: list[Outage] = []
     late_logs: list[LateLog] = []
     mix: MixName = "fair"
@@ -86,6 +89,10 @@ class HostsScenario(Scenario, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.load_during_backfill:
             raise ValueError("load_during_backfill is available only in `crossfeed benchmark`")
+
+    @property
+    def views(self) -> dict[str, str]:
+        return super().views | self.upper_views
 
     @property
     def has_analyst_hosts(self) -> bool:
