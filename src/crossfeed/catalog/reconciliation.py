@@ -287,8 +287,6 @@ def plan_build(config: Config, name: str, build: int, sources: SourceCatalog) ->
         )
         return description
 
-    if any(view.dialect == "postgres" for view in config.views.values()):
-        raise ConfigError('a view with dialect = "postgres" is not supported')
     plan = plan_view(name, config.view_sql, describe_table)
     digests = compute_sql_digest(config, name), compute_table_digests(config, plan)
     return ViewDefinition(

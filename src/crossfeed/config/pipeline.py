@@ -15,6 +15,7 @@ from crossfeed.config.monitoring import MonitoringConfig
 from crossfeed.config.sources import ClockConfig, SourceConfig
 from crossfeed.model.addresses import Address
 from crossfeed.model.clock import CLOCK_SOURCE, may_read_clock
+from crossfeed.model.dialects import PostgresSql
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.names import MAX_IDENTIFIER_BYTES, truncate_identifier
 
@@ -252,7 +253,12 @@ class Config(Section):
 
     @property
     def view_sql(self) -> dict[str, str]:
-        return {name: view.sql for name, view in self.views.items()}
+        """The SQL of each view. Its class tells the dialect."""
+        directory = self.gateway.postgres_directory
+        return {
+            name: PostgresSql.from_text(view.sql, directory) if view.dialect == "postgres" else view.sql
+            for name, view in self.views.items()
+        }
 
     @property
     def exports(self) -> dict[str, ExportConfig]:

@@ -14,7 +14,7 @@ from crossfeed.planner.sandbox import CLOCK_CALL, CLOCK_FUNCTION, Sandbox
 from crossfeed.planner.scalar import Scalar
 from crossfeed.planner.scope import Scope
 from crossfeed.planner.source_types.terms import Term, TermBuilder, list_operands
-from crossfeed.planner.syntax import Node, get_name_path, iterate_nodes
+from crossfeed.planner.syntax import Node, get_name_path, iterate_nodes, overwrite_node
 
 
 def replace_clock_calls(
@@ -41,9 +41,9 @@ def replace_clock_calls(
         if template := _find_template(node, keywords):
             operands = list_operands(normalize_call(node)) if node["class"] == "FUNCTION" else []
             term = builder.build_term(template.format(now=CLOCK_CALL), *map(Term, operands))
-            _overwrite_node(node, term.node | {"alias": node["alias"]})
+            overwrite_node(node, term.node | {"alias": node["alias"]})
         elif node["type"] == "TABLE_FUNCTION" and has_clock_call(node):
-            _overwrite_node(node, _convert_series_to_subquery(node, builder))
+            overwrite_node(node, _convert_series_to_subquery(node, builder))
 
 
 def has_clock_call(node: Node) -> bool:
@@ -65,12 +65,6 @@ def _find_template(node: Node, keywords: Set[str]) -> str | None:
     template = CLOCK_FUNCTIONS.get(node["function_name"].lower())
     is_valid = template and len(list_operands(normalize_call(node))) == template.count("$")
     return template if is_valid else None
-
-
-def _overwrite_node(node: Node, replacement: Node) -> None:
-    replacement = dict(replacement)
-    node.clear()
-    node.update(replacement)
 
 
 def _convert_series_to_subquery(table: Node, builder: TermBuilder) -> Node:

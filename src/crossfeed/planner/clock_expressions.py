@@ -17,7 +17,7 @@ from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, Variable
 from crossfeed.planner.scope import Scope
 from crossfeed.planner.source_types.terms import Term, TermBuilder, list_operands, map_children
-from crossfeed.planner.syntax import Node, build_column_reference, iterate_nodes
+from crossfeed.planner.syntax import Node, build_column_reference
 
 _OPERATORS = {
     "COMPARE_LESSTHAN": "<",
@@ -121,7 +121,11 @@ class ClockExpression:
         self, difference: Node, operator: str, limit: Node
     ) -> tuple[Node, str, Node] | None:
         """Convert a comparison such as `current_date - day > 30` to `day < current_date - 30`."""
-        if not (terms := self._split_difference(difference)) or has_clock_call(limit) or _reads_names(limit):
+        if (
+            not (terms := self._split_difference(difference))
+            or has_clock_call(limit)
+            or _find_free_names(limit)
+        ):
             return None
         is_age = _is_clock_value(terms[0])
         clock, row = terms if is_age else terms[::-1]
@@ -147,6 +151,13 @@ class ClockExpression:
     def _split_difference(self, node: Node) -> tuple[Node, Node] | None:
         """Return the minuend and the subtrahend."""
         operands = list_operands(node)
+        if (
+            node["class"] == "CAST"
+            and self._builder.find_type(Term(node)) == "INTEGER"
+            and not node["try_cast"]
+        ):
+            is_day_count = self._builder.find_type(Term(node["child"])) == "BIGINT"
+            return self._split_difference(node["child"]) if is_day_count else None
         if node.get("function_name") == "-" and len(operands) == 2:
             return operands[0], operands[1]
         if self._find_date_diff_unit(node) != "day":
@@ -181,7 +192,7 @@ class ClockExpression:
 
     def _is_row_value(self, node: Node) -> bool:
         """The parameter of a lambda has no value for a row."""
-        names = {part["column_names"][0] for part in iterate_nodes(node) if "column_names" in part}
+        names = _find_free_names(node)
         return bool(names) and names <= self._builder.scope.aliases.keys() and not has_clock_call(node)
 
 
@@ -189,12 +200,15 @@ def _mirror_operator(operator: str) -> str:
     return operator if operator == "<>" else operator.translate(_MIRRORED_CHARACTERS)
 
 
-def _reads_names(node: Node) -> bool:
-    return any("column_names" in part for part in iterate_nodes(node))
+def _find_free_names(node: Node) -> set[str]:
+    """Return the columns, and the parameters of enclosing lambdas, that `node` reads."""
+    if node.get("syntax_type") == "LAMBDA_KEYWORD":
+        return _find_free_names(node["expr"]) - _find_free_names(node["lhs"])
+    return set(node.get("column_names", ())[:1]).union(*map(_find_free_names, list_operands(node)))
 
 
 def _is_clock_value(node: Node) -> bool:
-    return has_clock_call(node) and not _reads_names(node)
+    return node["class"] != "LAMBDA" and has_clock_call(node) and not _find_free_names(node)
 
 
 def _can_store(value: Scalar) -> bool:

@@ -33,7 +33,7 @@ def emit_plan(pipeline: Pipeline, outputs: Sequence[tuple[str, Scalar]]) -> Plan
     return Plan(mirrors, tuple(emitter.stages))
 
 
-def _get_stored_source_type(value: Scalar) -> SourceType | None:
+def get_stored_source_type(value: Scalar) -> SourceType | None:
     is_stored = value.type == "VARCHAR" and not isinstance(value.source_type, NestedType)
     return value.source_type if is_stored else None
 
@@ -133,7 +133,7 @@ class _Emitter:
             filter=_build_expression(row_filter, columns) if row_filter else None,
             outputs=tuple(
                 Output(
-                    Column(n, value.type, _get_stored_source_type(value)),
+                    Column(n, value.type, get_stored_source_type(value)),
                     _build_expression(value, columns),
                 )
                 for n, value in outputs

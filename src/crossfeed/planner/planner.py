@@ -12,6 +12,7 @@ from crossfeed.model.plan import Plan
 from crossfeed.model.schema import TableDescription
 from crossfeed.planner.binder import Binder, DescribeTable
 from crossfeed.planner.clauses.state import NULL_TYPE
+from crossfeed.planner.dialects import translate_views
 from crossfeed.planner.emit import emit_plan
 from crossfeed.planner.logical import LogicalView
 from crossfeed.planner.pipeline import build_pipeline
@@ -50,6 +51,7 @@ def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: Descr
         sizes[table.schema.label] = table.estimated_row_count
         return table
 
+    view_sql = translate_views(view_name, view_sql, describe_table)
     with closing(Sandbox()) as sandbox:
         binder = Binder(parse_views(view_name, view_sql, sandbox), record_size, sandbox)
         plan = _build_plan(view_name, binder, record_size, sandbox)

@@ -1,15 +1,14 @@
 """What a view reads, and the text that identifies its definition. Neither needs a source's catalog."""
 
-import itertools
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
-import duckdb
-
+from crossfeed.model.dialects import PostgresSql, TranslatedSql
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.types import quote_identifier
+from crossfeed.planner.postgres_tables import find_table_names, list_tokens
 from crossfeed.planner.restrictions import check_query, remove_final_order
-from crossfeed.planner.sandbox import Sandbox, get_empty_sandbox
+from crossfeed.planner.sandbox import Sandbox, check_sql_text, get_empty_sandbox
 from crossfeed.planner.source_types.bare_casts import widen_float_types
 from crossfeed.planner.syntax import (
     Node,
@@ -52,7 +51,10 @@ def find_references(view_name: str, view_sql: Mapping[str, str]) -> References:
 
 
 def parse_views(view_name: str, view_sql: Mapping[str, str], sandbox: Sandbox) -> dict[str, Node]:
-    """Return the checked queries of `view_name` and of every view that it reads, in dependency order."""
+    """Return the checked queries of `view_name` and of every view that it reads, in dependency order.
+
+    The query of a `PostgresSql` has only its tables, and cannot be bound until `translate_views` has run.
+    """
     queries: dict[str, Node] = {}
 
     def parse_view(name: str, readers: tuple[str, ...]) -> None:
@@ -62,10 +64,12 @@ def parse_views(view_name: str, view_sql: Mapping[str, str], sandbox: Sandbox) -
         if name in queries:
             return
         with name_view_in_errors(name):
-            query = sandbox.parse_query(view_sql[name])
+            sql = view_sql[name]
+            query = sandbox.parse_query(_build_table_list(sql) if isinstance(sql, PostgresSql) else sql)
             remove_final_order(query)
             check_query(query)
-            widen_float_types(query, view_sql[name])
+            if not isinstance(sql, PostgresSql | TranslatedSql):
+                widen_float_types(query, sql)
             for path in _find_table_paths(query, frozenset()):
                 if len(path) == 1:
                     parse_view(find_view_name(path[0], view_sql), (*readers, name))
@@ -73,6 +77,13 @@ def parse_views(view_name: str, view_sql: Mapping[str, str], sandbox: Sandbox) -
 
     parse_view(view_name, ())
     return queries
+
+
+def _build_table_list(sql: PostgresSql) -> str:
+    check_sql_text(sql)
+    paths = dict.fromkeys(item.path for item in find_table_names(sql))
+    tables = (f"SELECT untranslated FROM {'.'.join(map(quote_identifier, path))}" for path in paths)
+    return f"SELECT {', '.join(f'({item})' for item in tables) or 'untranslated'}"
 
 
 def _find_table_paths(node: Node, cte_names: frozenset[str]) -> Iterator[list[str]]:
@@ -92,13 +103,9 @@ def _find_table_paths(node: Node, cte_names: frozenset[str]) -> Iterator[list[st
 def _normalize_sql(sql: str, query: Node) -> str:
     """Return the tokens of `sql`, in lowercase except for quoted text and names whose case is visible."""
     names = _find_case_sensitive_names(query)
-    encoded = sql.encode()
-    starts = [*duckdb.tokenize(sql), (len(encoded), None)]
-    tokens = [
-        encoded[start:end].decode().strip()
-        for (start, token_type), (end, _) in itertools.pairwise(starts)
-        if token_type != duckdb.token_type.comment
-    ]
+    tokens = [token.text for token in list_tokens(sql)]
+    if isinstance(sql, PostgresSql):
+        names, tokens = set(), ["postgres:", *tokens]
     return " ".join(t.lower() if t.isidentifier() and t not in names else t for t in tokens if t != ";")
 
 

@@ -8,6 +8,7 @@ from typing import Any
 
 import duckdb
 
+from crossfeed.model.dialects import ASSIGN_TYPE_FUNCTION, ERASE_TYPE_FUNCTION
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, Column
@@ -28,7 +29,11 @@ class Sandbox:
     def __init__(self) -> None:
         self._connection = open_private_database(enable_external_access=False)
         failure = "CAST(concat('now() is not a constant') AS TIMESTAMP WITH TIME ZONE)"
-        self._connection.execute(f"CREATE MACRO {CLOCK_CALL} AS {failure}")
+        self._connection.execute(
+            f"CREATE MACRO {CLOCK_CALL} AS {failure}; "
+            f"CREATE MACRO {ERASE_TYPE_FUNCTION}(value) AS CAST(value AS VARCHAR); "
+            f"CREATE MACRO {ASSIGN_TYPE_FUNCTION}(value, source_type) AS CAST(value AS VARCHAR)"
+        )
 
     def close(self) -> None:
         self._connection.close()
@@ -41,10 +46,7 @@ class Sandbox:
 
     def parse_query(self, sql: str) -> Node:
         """Return the tree of `sql`, which must be exactly one query."""
-        if len(sql) > MAX_SQL_LENGTH:
-            raise ConfigError(f"the SQL has {len(sql):,} characters; the limit is {MAX_SQL_LENGTH:,}")
-        if "\0" in sql:
-            raise ConfigError("the SQL contains a NUL character")
+        check_sql_text(sql)
         result = json.loads(self.fetch_rows("SELECT json_serialize_sql(?)", sql)[0][0])
         if result["error"] and result["error_type"] == "parser":
             raise ConfigError(result["error_message"])
@@ -112,6 +114,13 @@ def get_empty_sandbox() -> Sandbox:
         _thread_state.sandbox = Sandbox()
     sandbox: Sandbox = _thread_state.sandbox
     return sandbox
+
+
+def check_sql_text(sql: str) -> None:
+    if len(sql) > MAX_SQL_LENGTH:
+        raise ConfigError(f"the SQL has {len(sql):,} characters; the limit is {MAX_SQL_LENGTH:,}")
+    if "\0" in sql:
+        raise ConfigError("the SQL contains a NUL character")
 
 
 def get_catalog_name(source_name: str) -> str:

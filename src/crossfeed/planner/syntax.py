@@ -55,6 +55,13 @@ def iterate_nodes(root: Node) -> Iterator[Node]:
         stack.extend((child, depth + 1) for child in reversed(list(iterate_children(node))))
 
 
+def overwrite_node(node: Node, replacement: Node) -> None:
+    """Give `node` the contents of `replacement`, which may be one of its descendants."""
+    replacement = dict(replacement)
+    node.clear()
+    node.update(replacement)
+
+
 def split_conjuncts(node: Node | None) -> list[Node]:
     """Return the operands of the possibly nested `AND` in `node`, in written order."""
     if node is None:

@@ -22,6 +22,7 @@ from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, TableDescription
 from crossfeed.model.types import get_carried_type, quote_identifier
 from crossfeed.planner.binder import Binder, DescribeTable
 from crossfeed.planner.clauses.grouping import EXACT_SUM_FUNCTIONS
+from crossfeed.planner.dialects import translate_views
 from crossfeed.planner.references import parse_views
 from crossfeed.planner.sandbox import CLOCK_CALL, Sandbox, get_catalog_name
 from crossfeed.planner.syntax import Node, get_name_path, iterate_nodes
@@ -67,6 +68,7 @@ def compare_with_join(
 ) -> tuple[Difference, ...]:
     """Compare the stored rows and the join as multisets."""
     plan, describe_table = definition.plan, restore_planned_columns(definition, view_sql, describe_table)
+    view_sql = translate_views(definition.name, view_sql, describe_table)
     database.execute(f"CREATE SCHEMA {_SCHEMA}")
     for mirror in plan.mirrors:
         name = f"{_SCHEMA}.mirror_{mirror.name}"

@@ -8,7 +8,10 @@ import functools
 import itertools
 from dataclasses import replace
 
-from crossfeed.model.types import quote_identifier
+import msgspec
+
+from crossfeed.model.dialects import ASSIGN_TYPE_FUNCTION, ERASE_TYPE_FUNCTION
+from crossfeed.model.types import SourceType, quote_identifier
 from crossfeed.planner.expressions import normalize_call
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, Variable
@@ -114,6 +117,9 @@ class ExpressionRewriter:
                 operands.append(self._rewrite_lambda(child, name, operands[:1], builder))
             else:
                 operands.append(self.rewrite_expression(child, scope))
+        if name in (ERASE_TYPE_FUNCTION, ASSIGN_TYPE_FUNCTION):
+            self.has_source_types = True
+            return _change_source_type(builder, *operands)
         self._may_have_variant |= variants.mentions_variant(node)
         if self._may_have_variant:
             operands = variants.guard_json_operands(builder, node, operands)
@@ -210,6 +216,17 @@ class ExpressionRewriter:
         fields = [list(map(nesting.erase_nested_type, row)) for row in fields]
         keys = [build_keys(builder, column, is_ordered) for column in zip(*fields, strict=True)]
         return [Term(replace_operands(row, [key[index] for key in keys])) for index, row in enumerate(rows)]
+
+
+def _change_source_type(builder: TermBuilder, value: Term, encoded_type: Term | None = None) -> Term:
+    """Binding keeps a bare column as it is, and then gives it the term's source type."""
+    if builder.find_type(value) not in ("VARCHAR", ""):
+        raise build_refusal("a list of a PostgreSQL type such as citext, in PostgreSQL's dialect,")
+    try:
+        text = encoded_type.literal_text if encoded_type else "null"
+        return Term(value.node, msgspec.json.decode(text or "", type=SourceType | None))
+    except msgspec.DecodeError:
+        raise build_refusal(f"this call of {ASSIGN_TYPE_FUNCTION}") from None
 
 
 def _check_nested_operands(node: Node, operands: list[Term]) -> None:

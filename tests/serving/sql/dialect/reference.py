@@ -4,6 +4,7 @@ import enum
 import math
 import re
 from dataclasses import dataclass, replace
+from pathlib import Path
 
 import duckdb
 import psycopg
@@ -61,7 +62,7 @@ class ReferenceDatabase:
             definitions = [f"{column} {_get_postgres_type(sql_type)}" for column, sql_type in columns.items()]
             table = quote_identifier(name)
             connection.execute(f"CREATE TABLE {table} ({', '.join(definitions)})")
-            rows = relation.select(", ".join(map(_build_input_text, columns, columns.values()))).fetchall()
+            rows = relation.select(", ".join(map(build_input_text, columns, columns.values()))).fetchall()
             with connection.cursor().copy(f"COPY {table} FROM STDIN") as copy:
                 for row in rows:
                     copy.write_row(row)
@@ -73,7 +74,7 @@ def _get_postgres_type(sql_type):
     return sql_type.replace(element_type, POSTGRES_TYPES.get(element_type, element_type))
 
 
-def _build_input_text(column, sql_type):
+def build_input_text(column, sql_type):
     if sql_type == "BLOB":
         return f"'\\x' || hex({column})"
     if sql_type.endswith("[]"):
@@ -108,6 +109,11 @@ class Comparison:
 
     def __str__(self):
         return f"{self.verdict.value}: {self.sql}\n    {self.detail}"
+
+
+def read_queries(file_name):
+    lines = Path(__file__).with_name(file_name).read_text().splitlines()
+    return [line for line in lines if line and not line.startswith("--")]
 
 
 def fetch_answer(connection, sql):

@@ -5,7 +5,6 @@ CROSSFEED_RANDOM_QUERY_COUNT lengthens the random tests.
 
 import itertools
 import os
-from pathlib import Path
 
 import psycopg
 import pytest
@@ -15,18 +14,19 @@ from tests.serving.gateway import load_view
 from tests.serving.sql.dialect.random_queries import QueryGenerator
 from tests.serving.sql.dialect.random_sessions import SessionGenerator
 from tests.serving.sql.dialect.random_ties import TieGenerator
-from tests.serving.sql.dialect.reference import Verdict, compare_answers, compare_query, fetch_answer
+from tests.serving.sql.dialect.reference import (
+    Verdict,
+    compare_answers,
+    compare_query,
+    fetch_answer,
+    read_queries,
+)
 
 pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 RANDOM_QUERY_COUNT = int(os.environ.get("CROSSFEED_RANDOM_QUERY_COUNT", "200"))
 SEEDS = range(FIRST_SEED, FIRST_SEED + RANDOM_QUERY_COUNT)
 TIME_ZONES = ["UTC", "America/New_York"]
-
-
-def read_queries(file_name):
-    lines = Path(__file__).with_name(file_name).read_text().splitlines()
-    return [line for line in lines if line and not line.startswith("--")]
 
 
 def check_queries(reference, gateway, time_zone, queries, max_refused_share):

@@ -413,9 +413,12 @@ class ScalarEmitter(ABC):
         # The direct arguments of an ordered-set aggregate read the group's keys, and not its rows.
         emit_argument = self._emit_scalar if node.is_ordered_set else emit_input
         arguments = tuple(map(emit_argument, node.call.arguments))
-        return translate_call(
+        return self._translate_aggregate(
             Call(node.call.function, arguments, node.type, self._context.time_zone, clauses=clauses)
         )
+
+    def _translate_aggregate(self, call: Call) -> Expression:
+        return translate_call(call)
 
     def _project_input(self, node: tree.Aggregate, input_node: tree.Scalar) -> Expression | None:
         """Return a volatile `input_node` as a column. A template may pass it to several aggregates."""

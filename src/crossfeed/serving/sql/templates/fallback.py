@@ -12,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from crossfeed.model.types import quote_identifier, quote_literal
-from crossfeed.serving.sql.analysis.catalog import EnumType, Volatility
+from crossfeed.serving.sql.analysis.catalog import EnumType, Function, Volatility
 from crossfeed.serving.sql.templates.fallback_runner import FALLBACK_FUNCTION, MAX_ROW_COUNT, FallbackRequest
 from crossfeed.serving.sql.templates.table import build_error, format_sql
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call
@@ -80,10 +80,16 @@ class _NestedCall(NamedTuple):
     build_expression: Callable[[_Arguments], str]
 
 
+def reads_session(function: Function) -> bool:
+    name = function.name
+    return (
+        name.startswith(_SESSION_PREFIXES) or name.endswith("_description")
+    ) and name not in _PURE_FUNCTIONS
+
+
 def build_fallback_call(call: Call) -> Expression:
     function = call.function
-    reads_session = function.name.startswith(_SESSION_PREFIXES) or function.name.endswith("_description")
-    if function.volatility is Volatility.VOLATILE or (reads_session and function.name not in _PURE_FUNCTIONS):
+    if function.volatility is Volatility.VOLATILE or reads_session(function):
         raise_unsupported(f"function {function.signature}")
     if function.name != "pg_typeof" or _has_labels(call.arguments[0].type):
         _check_result_type(call.result_type)

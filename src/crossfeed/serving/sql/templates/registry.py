@@ -8,6 +8,7 @@ from crossfeed.serving.sql.templates import (
     dates,
     floats,
     integers,
+    intervals,
     json_values,
     numerics,
     patterns,
@@ -30,6 +31,7 @@ TEMPLATES: dict[str, Template] = {
     **dates.TEMPLATES,
     **floats.TEMPLATES,
     **integers.TEMPLATES,
+    **intervals.TEMPLATES,
     **json_values.TEMPLATES,
     **numerics.TEMPLATES,
     **patterns.TEMPLATES,
@@ -40,14 +42,14 @@ TEMPLATES: dict[str, Template] = {
 _DATE_TEXT = r"[1-9]\d{3}-\d\d-\d\d"
 _TIMESTAMP_TEXT = rf"{_DATE_TEXT}[ T]([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d{{1,6}})?"
 # The text that DuckDB's cast and PostgreSQL's input function read alike, by type.
-_COMMON_INPUT_PATTERNS = {
+COMMON_INPUT_PATTERNS = {
     **dict.fromkeys(["int2", "int4", "int8"], r"-?\d+"),
     **dict.fromkeys(["float4", "float8"], r"-?\d{1,20}(\.\d{1,30})?"),
     "bool": "true|false",
     "date": _DATE_TEXT,
     "timestamp": f"{_DATE_TEXT}|{_TIMESTAMP_TEXT}Z?",
     "timestamptz": rf"{_TIMESTAMP_TEXT}(Z|[+-](0\d|1[0-4])(:[0-5]\d)?)",
-    "uuid": "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}",
+    "uuid": "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-f]{32}",
 }
 
 
@@ -62,7 +64,7 @@ def translate_text_cast(value: Expression, target: PgType, time_zone: str, date_
     """Apply the input function of `target` to the output text of `value`."""
     if target is NUMERIC:
         return Expression(f"numeric_input({format_text(value)})", NUMERIC)
-    if not (pattern := _COMMON_INPUT_PATTERNS.get(target.name)):
+    if not (pattern := COMMON_INPUT_PATTERNS.get(target.name)):
         return build_fallback_cast(value, target, time_zone, date_style)
 
     def build_cast(text: str) -> str:

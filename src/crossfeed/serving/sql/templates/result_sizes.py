@@ -1,7 +1,7 @@
 """Checks the size of a function's results before DuckDB computes them.
 
 DuckDB evaluates a call for a vector of 2,048 rows at once, and neither counts that memory nor checks for
-interrupts. Only large values reach `_CHECK_FUNCTION`, which limits their sum over the vector.
+interrupts. Only large values reach `SIZE_CHECK_FUNCTION`, which limits their sum over the vector.
 """
 
 import re
@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 from crossfeed.serving.errors import SqlState, encode_error
 
 _MAX_UNCHECKED_BYTES = 10_000
-_CHECK_FUNCTION = "crossfeed_check_size"
+SIZE_CHECK_FUNCTION = "crossfeed_check_size"
 _REPLACED_COUNT = "(strlen({0}) - strlen(replace({0}, {1}, ''))) / greatest(strlen({1}), 1)"
 _MATCH_COUNT = "(strlen(regexp_replace({0}, {1}, 'x', {3})) - strlen(regexp_replace({0}, {1}, '', {3})))"
 _FIRST, _SECOND, _THIRD = (f"TRY_CAST({{{index}}} AS DOUBLE)" for index in range(3))
@@ -56,7 +56,7 @@ def register_size_check(connection: duckdb.DuckDBPyConnection, max_bytes: int) -
         return pc.is_valid(sizes)
 
     connection.create_function(  # type: ignore[call-overload]
-        _CHECK_FUNCTION, check_sizes, ["VARCHAR", "DOUBLE"], "BOOLEAN", type="arrow"
+        SIZE_CHECK_FUNCTION, check_sizes, ["VARCHAR", "DOUBLE"], "BOOLEAN", type="arrow"
     )
 
 
@@ -69,7 +69,7 @@ def build_checked_pattern(name: str, constants: Sequence[str | None]) -> str | N
     if not sizes or _needs_no_check(name, constants):
         return None
     # With constant arguments alone, the check would get one row for the whole vector.
-    check = f"{_CHECK_FUNCTION}('{name}', coalesce(if({{0}} IS NULL, 0, {sizes[-1]}), 0))"
+    check = f"{SIZE_CHECK_FUNCTION}('{name}', coalesce(if({{0}} IS NULL, 0, {sizes[-1]}), 0))"
     is_allowed = f"CASE WHEN {sizes[0]} > {_MAX_UNCHECKED_BYTES} THEN {check} ELSE true END"
     arguments = ", ".join(f"{{{index}}}" for index in range(len(constants)))
     return f"CASE WHEN {is_allowed} THEN {name}({arguments}) END"

@@ -1,0 +1,1 @@
+"""Translates the definition of a view from PostgreSQL's dialect, for the planner."""
