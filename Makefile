@@ -2,6 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 INSTALL_STAMP := .venv/.installed
 DEMO_STAMP := .venv/.demo-installed
+SEQUELIZE_MODULES := tests/serving/wire/sequelize/node_modules
 
 # A test starts several server and pipeline processes, so each pytest worker gets about 3 cores.
 TEST_WORKERS ?= $(shell $(PYTHON) -c "print(max(2, $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) // 3))")
@@ -16,7 +17,7 @@ compile: install
 	$(BIN)/python -m compileall -q -j 0 src
 	$(BIN)/python -m tests.compile_kernels
 
-test: compile
+test: compile $(SEQUELIZE_MODULES)
 	$(PYTEST) -ra --durations 15
 
 test-quick: compile
@@ -33,6 +34,10 @@ lint: install
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+
+# Without npm, the test of Sequelize is skipped.
+$(SEQUELIZE_MODULES): tests/serving/wire/sequelize/package.json
+	if command -v npm; then cd $(@D) && npm install --no-audit --no-fund --ignore-scripts --no-package-lock --no-update-notifier; fi
 
 # pip is the target because venv creates it last, so an interrupted creation is repeated.
 $(BIN)/pip:

@@ -18,6 +18,7 @@ from crossfeed.model.schema import Column, build_arrow_schema
 from crossfeed.model.status import ShardStatus, SnapshotId, ViewStatus
 from crossfeed.model.stored_view import StoredView
 from crossfeed.model.types import get_carried_type, quote_identifier
+from crossfeed.serving.administration.collector import ActivityCollector
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
@@ -108,6 +109,9 @@ async def serve_sessions(context, port):
     registry = ConnectionRegistry(context.config.max_connections)
     server = SessionServer(context, True, registry)
     registry.cancel_statement = server.cancel_statement
+    context.ask_writer = ActivityCollector(
+        lambda request: [server.answer_administration(request)]
+    ).handle_message
     try:
         await asyncio.to_thread(context.analyzers.start_server)
         async with asyncio.TaskGroup() as tasks:
@@ -140,6 +144,7 @@ class Gateway:
             lambda scope: self.confirm_version(scope),
             query_nodes,
             read_head=self.read_head,
+            ask_writer=None,
         )
         await serve_sessions(context, self.port)
 

@@ -1,9 +1,9 @@
 """The `[gateway]` section."""
 
 from pathlib import Path
-from typing import Literal, Self
+from typing import Annotated, Literal, Self
 
-from pydantic import ByteSize, Field, SecretStr, field_validator, model_validator
+from pydantic import ByteSize, Field, SecretStr, StringConstraints, field_validator, model_validator
 
 from crossfeed.config.base import Section
 
@@ -11,11 +11,31 @@ Dialect = Literal["postgres", "duckdb"]
 
 
 class UserConfig(Section):
-    """An analyst's account. `views` lists the views that the user may read; None means all."""
+    """An analyst's account.
+
+    Attributes:
+        views: Those that the user may read. None means all, unless there are `row_filters`.
+        row_filters: By view, a condition in DuckDB's dialect that the user's rows must pass.
+        is_admin: Sees and cancels other users' queries.
+    """
 
     password: SecretStr = Field(min_length=1)
     views: list[str] | None = None
+    row_filters: dict[str, Annotated[str, StringConstraints(strip_whitespace=True, min_length=1)]] = {}
     dialect: Dialect | None = None
+    is_admin: bool = False
+
+    @property
+    def readable_views(self) -> frozenset[str] | None:
+        """None means all."""
+        is_limited = self.views is not None or self.row_filters
+        return frozenset([*(self.views or ()), *self.row_filters]) if is_limited else None
+
+    @model_validator(mode="after")
+    def check_rights(self) -> Self:
+        if len({name.lower() for name in self.row_filters}) < len(self.row_filters):
+            raise ValueError("two names in row_filters differ only in letter case, which SQL ignores")
+        return self
 
     @field_validator("password")
     @classmethod

@@ -9,11 +9,12 @@ import time
 import zlib
 from collections import Counter, deque
 from collections.abc import Callable, Coroutine, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import TypeVar
 
+from crossfeed.serving.administration.usage import CpuMeter
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, translate_transient_errors
 from crossfeed.serving.node_state import NodeState, QueueEntry
 
@@ -45,6 +46,7 @@ class Cancellation:
     def __init__(self, user_name: str = "") -> None:
         self.user_name = user_name
         self.admitted_at = math.inf
+        self.is_queued = False
         self._lock = threading.Lock()
         self._error: SqlError | None = None
         self._deadline = math.inf
@@ -168,7 +170,9 @@ class AdmissionQueue:
         max_user_query_count: int | None = None,
         timeout_seconds: float = math.inf,
         node_state: NodeState | None = None,
+        measures_cpu: bool = False,
     ) -> None:
+        self._cpu_meter = CpuMeter() if measures_cpu else nullcontext()
         self._lock = threading.Lock()
         self._slot_count = slot_count
         self._max_user_query_count = max_user_query_count or max(2 * slot_count, MIN_USER_QUERY_COUNT)
@@ -190,12 +194,13 @@ class AdmissionQueue:
                 self._waiting.insert(0 if is_continuation else len(self._waiting), request)
                 self._grant_slots()
             if not request.granted_at:
+                cancellation.is_queued = True
                 self._wait_for_slot(request, cancellation, math.inf if is_continuation else now)
-            cancellation.admitted_at = request.granted_at
-            with self._time_slices.hold_slice():
+            cancellation.admitted_at, cancellation.is_queued = request.granted_at, False
+            with self._time_slices.hold_slice(), self._cpu_meter:
                 yield
         finally:
-            cancellation.admitted_at = math.inf
+            cancellation.admitted_at, cancellation.is_queued = math.inf, False
             with self._lock:
                 if request.granted_at:
                     self._running.remove(request)

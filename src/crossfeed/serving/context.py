@@ -11,7 +11,8 @@ from typing import Any
 from crossfeed.cluster.transport.messages import HeadRead
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import TransientError
-from crossfeed.serving.admission import AdmissionQueue
+from crossfeed.serving.administration.activity import ActivityRegistry
+from crossfeed.serving.admission import AdmissionQueue, Cancellation
 from crossfeed.serving.idle_streams import IdleStreams
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.shortcuts import Shortcuts
@@ -41,6 +42,7 @@ class ReaderContext:
         read_egress: Blocks, and returns the rows of `crossfeed.egress`.
         query_nodes: Set if they hold the rows. The tables of `database` are then empty.
         read_head: Asks capture for the head of a shard's log. It may raise TransientError.
+        ask_writer: Sends a request to the writer process, and returns the reply.
         get_time: The clock of `ShardStatus.complete_at`.
         is_time_known: Whether `get_time` has been compared with that clock.
         metadata_queue: Admits queries that read no view, so that health checks do not wait behind scans.
@@ -53,6 +55,7 @@ class ReaderContext:
     confirm_version: Callable[[SnapshotScope], Coroutine[None, None, SnapshotConfirmation | None]] | None
     query_nodes: QueryNodeClient | None = None
     read_head: Callable[[ShardId], Awaitable[HeadRead]] = field(kw_only=True)
+    ask_writer: Callable[[Any], Awaitable[Any]] = field(kw_only=True)
     get_time: Callable[[], float] = time.time
     is_time_known: Callable[[], bool] = lambda: True
     shortcuts: Shortcuts = field(default_factory=Shortcuts)
@@ -67,6 +70,15 @@ class ReaderContext:
     def __post_init__(self) -> None:
         self.analyzers = Analyzers(self.config, self.database.cache_directory)
         self.idle_streams = IdleStreams(self.database)
+        self.activity = ActivityRegistry()
+
+    def wait_for_writer(self, cancellation: Cancellation, request: Any) -> Any:
+        """Like `ask_writer`, for a session's thread."""
+
+        async def fetch_reply() -> Any:
+            return await self.ask_writer(request)
+
+        return cancellation.wait_for_coroutine(fetch_reply(), self.loop)
 
     def get_latest_time(self) -> float:
         """Return the time from which lags are computed. It is infinite if it is unknown."""

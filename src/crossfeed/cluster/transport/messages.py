@@ -13,6 +13,7 @@ from crossfeed.model.hot_keys import HotKeyReport
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
 from crossfeed.model.positions import LogOffset, Position
+from crossfeed.model.query_statistics import QueryReport
 from crossfeed.model.row_errors import ViewErrors
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.status import EgressTotal, SnapshotId, ViewStatus
@@ -265,6 +266,7 @@ class ServedReport(_Message, frozen=True):
 
     address: Address
     views: dict[str, ViewStatus]
+    queries: QueryReport = QueryReport()
 
 
 class ViewReport(_Message, frozen=True):
@@ -347,6 +349,7 @@ class RunFragment(_Message, frozen=True):
     shard: QueryShard = QueryShard(0, 1)
     attempt_id: int = 0
     returns_summaries: bool = False
+    row_filter: str = ""
 
 
 class CancelFragment(_Message, frozen=True):
@@ -367,11 +370,14 @@ class FragmentDone(_Message, frozen=True):
     Attributes:
         outcome: `unavailable` if the node has yet to reach the snapshot, and `lost` if it is past it.
         error: The SQLSTATE, message and hint of a query that has `failed`.
+        methods: The flags of `serving.administration.usage.Method`.
     """
 
     outcome: Literal["complete", "failed", "unavailable", "lost"]
     last_rows: FragmentRows | None = None
     error: tuple[str, str, str | None] | None = None
+    methods: int = 0
+    cpu_seconds: float = 0.0
 
 
 class SynchronizeReplica(_Message, frozen=True):

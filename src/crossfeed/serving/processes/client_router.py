@@ -7,6 +7,7 @@ from contextlib import suppress
 from typing import Any
 
 from crossfeed.cluster.runtime.node import wait_for_event
+from crossfeed.serving.administration.collector import ActivityCollector
 from crossfeed.serving.processes import messages
 from crossfeed.serving.processes.channel import ChannelClosedError
 from crossfeed.serving.processes.pool import ReaderPool, ReaderProcess
@@ -24,6 +25,7 @@ class ClientRouter:
         self._registry = ConnectionRegistry(max_session_count)
         self._readers: dict[bytes, ReaderProcess] = {}
         self._tasks: set[asyncio.Task[None]] = set()
+        self.collector = ActivityCollector(pool.broadcast_request)
 
     def add_client(self, client: socket.socket) -> None:
         if key := self._registry.add_connection():
@@ -53,7 +55,7 @@ class ClientRouter:
                 self._close_connection(key)
             case messages.CancelStatement(key):
                 return self._cancel_statement(key)
-        return None
+        return self.collector.handle_message(message)
 
     async def _open_session(self, key: bytes) -> None:
         self._registry.open_session(key)

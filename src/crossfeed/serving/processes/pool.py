@@ -128,6 +128,10 @@ class ReaderPool:
         problems = (reader.problem for reader in self._readers.values())
         return next(filter(None, problems), None if self._list_ready_readers() else self._start_problem)
 
+    def broadcast_request(self, message: Any) -> list[Awaitable[Any]]:
+        """Return the replies of the readers that are ready and responsive."""
+        return [reader.channel.request(message) for reader in self._list_ready_readers()]
+
     async def acquire_reader(self, is_lasting: bool, affinity: int | None = None) -> ReaderProcess:
         """Return a ready reader, with 1 added to its `load`.
 

@@ -18,6 +18,7 @@ from crossfeed.cluster.transport.messages import FragmentDone, FragmentRows, Rea
 from crossfeed.cluster.transport.network import Network
 from crossfeed.columnar.allocators import release_free_memory
 from crossfeed.model.errors import CrossfeedError
+from crossfeed.serving.administration.messages import CollectActivity, SignalSession
 from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
 from crossfeed.serving.node_state import NodeField, NodeState, ReaderField
 from crossfeed.serving.processes import messages
@@ -129,6 +130,7 @@ class _Reader:
             confirm_version if settings.needs_confirmation else None,
             self._query_nodes,
             read_head=lambda shard_id: channel.request(ReadHead(shard_id)),
+            ask_writer=channel.request,
             get_time=state.get_time,
             is_time_known=lambda: bool(state.values[NodeField.IS_TIME_KNOWN]),
         )
@@ -194,6 +196,8 @@ class _Reader:
                 self._calls.pop(call_id).set_result(self._subscriber.load_value(update))
             case messages.CancelStatement(key) if self._sessions:
                 self._sessions.cancel_statement(key)
+            case CollectActivity() | SignalSession() if self._sessions:
+                return self._sessions.answer_administration(message)
             case messages.DrainSessions() if self._sessions:
                 return self._sessions.drain_sessions()
             case messages.ExecuteFragment():

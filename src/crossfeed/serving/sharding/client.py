@@ -25,6 +25,7 @@ from crossfeed.cluster.transport.messages import (
 from crossfeed.cluster.transport.network import Network
 from crossfeed.model.errors import TransientError
 from crossfeed.model.status import SnapshotId
+from crossfeed.serving.administration.usage import add_usage
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sharding.spool import ChunkLocation, Spool
 from crossfeed.storage.serving_records import QueryNodeEntry, QueryShard
@@ -230,6 +231,7 @@ class QueryNodeClient:
         finally:
             node.running_count -= 1
             del self._attempts[attempt_id]
+        add_usage(reply.methods, reply.cpu_seconds)
         if attempt.error:
             raise attempt.error
         if reply.error:

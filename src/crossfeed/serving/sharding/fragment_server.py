@@ -8,9 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 import pyarrow as pa
+from msgspec.structs import replace
 
 from crossfeed.cluster.transport.messages import FragmentDone, FragmentRows, RunFragment
 from crossfeed.model.deltas import get_data_name
+from crossfeed.serving.administration.row_filters import filter_version
+from crossfeed.serving.administration.usage import start_usage
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError, SqlState, limit_nesting, translate_query_errors
 from crossfeed.serving.planning.plan import QueryPlan
@@ -62,7 +65,13 @@ class FragmentServer:
     ) -> FragmentDone:
         """Cancelling this cancels the query."""
         self._running.add(cancellation := Cancellation(request.user_name))
-        future = self._executor.submit(self._execute_request, request, version, send_rows, cancellation)
+
+        def measure_request() -> FragmentDone:
+            usage, visible = start_usage(), filter_version(self._database, version, request.row_filter)
+            reply = self._execute_request(request, visible, send_rows, cancellation)
+            return replace(reply, methods=usage.methods, cpu_seconds=usage.cpu_seconds)
+
+        future = self._executor.submit(measure_request)
         future.add_done_callback(lambda _: self._running.remove(cancellation))
         try:
             return await asyncio.wrap_future(future)

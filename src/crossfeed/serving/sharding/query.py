@@ -13,6 +13,7 @@ from crossfeed.cluster.transport.messages import RunFragment
 from crossfeed.columnar.arrays import get_array, get_arrays
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.model.types import get_arrow_type
+from crossfeed.serving.administration.row_filters import get_row_filter
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import SqlError, SqlState
@@ -254,6 +255,7 @@ class ShardedQuery(PlanRunner):
             self._time_zone,
             self._cancellation.user_name,
             returns_summaries=kind == "summarized groups",
+            row_filter=get_row_filter(self._views[view_name]),
         )
         self._slot.close()
         gathering = query_nodes.gather_rows(fragment, spool, needs_one_shard=kind == "groups")

@@ -22,7 +22,7 @@ _QUERY_KEYWORDS = {
 }
 _WRITE_KEYWORDS = {
     *("alter", "analyze", "attach", "call", "checkpoint", "cluster", "comment", "create", "delete", "detach"),
-    *("do", "drop", "export", "force", "grant", "import", "insert", "install", "load", "lock", "merge"),
+    *("do", "drop", "export", "force", "grant", "import", "insert", "install", "load", "merge"),
     *("pragma", "refresh", "reindex", "revoke", "truncate", "update", "use", "vacuum"),
 }
 _UNSUPPORTED_KEYWORDS = {"listen", "notify"}
@@ -30,10 +30,14 @@ _TRANSACTION_MODES = (
     *("isolation level serializable", "isolation level repeatable read", "isolation level read committed"),
     *("isolation level read uncommitted", "read only", "read write", "deferrable", "not deferrable", ","),
 )
+_LOCK_MODES = ("in access share mode", "in row share mode", "in share mode")
+_INERT_EXPLAIN_OPTIONS = ("buffers", "costs", "memory", "settings", "summary", "timing", "verbose", "wal")
 _SETTING_PHRASES = {
     "time zone": "timezone",
     "names": "client_encoding",
     "schema": "search_path",
+    "session authorization": "session_authorization",
+    "xml option": "xmloption",
     "transaction isolation level": "transaction_isolation",
 }
 
@@ -175,8 +179,33 @@ def _parse_query(tokens: list[Token], prefix: str = "") -> Query:
 
 
 def _parse_explain(stream: TokenStream, _: str) -> Command:
-    prefix = "EXPLAIN ANALYZE" if stream.accept("analyze", "( analyze )") else "EXPLAIN"
-    return _parse_query(stream.take_remainder(), prefix)
+    """An option that only adds or omits details of PostgreSQL's own plans has no effect."""
+    is_analyzed = bool(stream.accept("analyze", "analyse"))
+    stream.accept("verbose")
+    names = ("analyze", "analyse", "format", "generic_plan", "serialize", *_INERT_EXPLAIN_OPTIONS)
+    option = stream.accept(*(f"( {name}" for name in names))
+    while option:
+        name, value = option.split()[-1], " ".join(token.value for token in stream.take_until(",", ")"))
+        is_enabled = value not in ("false", "off", "0", "none", "text")
+        if name in ("analyze", "analyse"):
+            is_analyzed = is_enabled
+        elif is_enabled and name not in _INERT_EXPLAIN_OPTIONS:
+            option_text = f"{name} {value}".strip().upper()
+            raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, f"EXPLAIN option {option_text} is not supported")
+        option = stream.expect(*names) if stream.expect(",", ")") == "," else None
+    return _parse_query(stream.take_remainder(), "EXPLAIN ANALYZE" if is_analyzed else "EXPLAIN")
+
+
+def _parse_lock(stream: TokenStream, _: str) -> Command:
+    """A shared lock keeps the tables unchanged for the transaction, as fixing its snapshot does."""
+    stream.accept("table")
+    names = TokenStream([*(tokens := stream.take_remainder()), Token(TokenKind.WORD, "in")]).take_until("in")
+    options = TokenStream(tokens[len(names) :])
+    if not options.accept(*_LOCK_MODES):
+        raise build_read_only_error("LOCK in an exclusive mode")
+    options.accept("nowait")
+    options.expect_end()
+    return Control("LOCK TABLE", join_tokens(names))
 
 
 def _parse_prepare(stream: TokenStream, _: str) -> Command:
@@ -231,7 +260,8 @@ def _parse_name_or_all(stream: TokenStream, keyword: str) -> Command:
 
 
 def _parse_discard(stream: TokenStream, _: str) -> Command:
-    return Control("DISCARD " + stream.expect("all", "plans", "sequences", "temp").upper())
+    target = stream.expect("all", "plans", "sequences", "temp", "temporary")
+    return Control("DISCARD " + target.removesuffix("orary").upper())
 
 
 def _parse_setting_name(stream: TokenStream) -> str:
@@ -244,11 +274,19 @@ def _parse_setting_name(stream: TokenStream) -> str:
 
 
 def _parse_set(stream: TokenStream, _: str) -> Command:
-    is_local = stream.accept("session", "local") == "local"
+    if stream.accept("constraints all deferred", "constraints all immediate"):
+        return Control("SET CONSTRAINTS")
+    scope = stream.accept("session", "local")
+    is_local = scope == "local"
     if stream.accept("transaction", "characteristics as transaction"):
         _skip_transaction_modes(stream)
         return Control("SET")
-    name = _parse_setting_name(stream)
+    is_authorization = scope == "session" and stream.accept("authorization")
+    name = "session_authorization" if is_authorization else _parse_setting_name(stream)
+    if name == "timezone" and stream.accept("interval"):
+        offset = stream.take_token().value
+        stream.accept("hour to minute", "hour")
+        return Set("SET", name, f"interval {offset}", is_local)
     stream.accept("=", "to")
     if stream.accept("default", "local"):
         return Set("SET", name, None, is_local)
@@ -359,6 +397,7 @@ _PARSERS: dict[str, Callable[[TokenStream, str], Command]] = {
     "discard": _parse_discard,
     "execute": _parse_execute,
     "explain": _parse_explain,
+    "lock": _parse_lock,
     "prepare": _parse_prepare,
     "reset": _parse_reset,
     "set": _parse_set,

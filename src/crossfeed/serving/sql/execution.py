@@ -9,6 +9,7 @@ import duckdb
 import pyarrow as pa
 
 from crossfeed.model.types import quote_literal
+from crossfeed.serving.administration.row_filters import check_row_filter, get_row_filter
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import (
@@ -87,6 +88,7 @@ class QueryExecution:
             self._context.shortcuts.caches_constants
             and not query.prefix
             and row_format.encode_rows is encode_data_rows
+            and not self._front_end.has_interval_style
         )
         if is_cached and (rows := cache.get((RowStream, key))) is not None:
             return columns, RowStream(rows)
@@ -116,11 +118,14 @@ class QueryExecution:
             for name, columns in query.view_columns:
                 if (table := views[name].table) and table.view.columns != columns:
                     raise ColumnsChangedError
+            for name in references.view_names if prefix else ():
+                check_row_filter(views[name], explains=True)
             compute_result = partial(self._compute_result, prefix, query, row_format)
             snapshot_ids = frozenset(views[name].status.snapshot_id for name in references.view_names)
             if references.is_deterministic and snapshot_ids and all(snapshot_ids) and not prefix:
                 inputs = (
                     snapshot_ids,
+                    tuple(get_row_filter(views[name]) for name in sorted(references.view_names)),
                     query.binding and (query.binding.plan.sql, *query.binding.plan.steps),
                     tuple(query.columns or ()),
                     self._transaction.time_zone,

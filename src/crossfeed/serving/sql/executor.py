@@ -7,6 +7,7 @@ from functools import partial
 
 import pyarrow as pa
 
+from crossfeed.serving.administration.activity import SessionActivity
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.commands import (
@@ -98,6 +99,7 @@ class Portal:
     stream: RowStream | None = None
     cursor: DeclareCursor | None = None
     is_held: bool = False
+    was_executed: bool = False
     statement: PreparedStatement | None = None
     number: int = 0
     time_zone: str | None = None
@@ -111,6 +113,7 @@ class Executor:
     reader: SnapshotReader
     settings: SessionSettings
     cancellation: Cancellation
+    activity: SessionActivity
     status: TransactionStatus = TransactionStatus.IDLE
     statements: dict[str, PreparedStatement] = field(default_factory=dict)
     portals: dict[str, Portal] = field(default_factory=dict)
@@ -211,6 +214,7 @@ class Executor:
     def describe_portal(self, portal: Portal) -> tuple[list[ResultColumn] | None, list[bool]]:
         """Return the result columns of `portal`, and whether each is binary."""
         self.check_command_allowed(portal.command)
+        self._track_query(portal)
         if isinstance(portal.command, Fetch) and portal.command.tag == "FETCH":
             portal = self._open_cursor(portal.command.name, portal.binary_flags)
         elif isinstance(portal.command, Query | Show) and not portal.cursor:
@@ -222,6 +226,20 @@ class Executor:
     def execute_portal(self, portal: Portal, max_row_count: int | None) -> None:
         """Run `portal` and write its rows, then CommandComplete or PortalSuspended."""
         self.check_command_allowed(portal.command)
+        self._track_query(portal)
+        self._run_portal(portal, max_row_count)
+        portal.was_executed = True
+        self.activity.finish_statement()
+
+    def _track_query(self, portal: Portal) -> None:
+        command = portal.command
+        self.activity.is_call = not (portal.was_executed or isinstance(command, Fetch))
+        if isinstance(command, Fetch):
+            command = self.get_portal(command.name).command
+        query = command.query if isinstance(command, CopyOut | DeclareCursor) else command
+        self.activity.query_tokens = query.tokens if isinstance(query, Query) and not query.prefix else None
+
+    def _run_portal(self, portal: Portal, max_row_count: int | None) -> None:
         match command := portal.command:
             case None:
                 self.client.write_message(b"I")
@@ -337,6 +355,7 @@ class Executor:
             if not len(rows):
                 break
             row_count += len(rows)
+            self.activity.row_count += len(rows)
             if not is_discarded:
                 if portal and portal.time_zone != self.settings.get_value("timezone"):
                     with stream.close_on_error():
@@ -399,7 +418,7 @@ class Executor:
             row_count = 0
             if prefix and len(first_row := stream.take_rows(1)):
                 self.client.write_message(b"d", prefix + get_contiguous_bytes(first_row)[5:])
-                prefix, row_count = b"", 1
+                prefix, row_count, self.activity.row_count = b"", 1, 1
             row_count += self._write_rows(stream, None)
         finally:
             stream.close()
@@ -414,6 +433,9 @@ class Executor:
             case "BEGIN":
                 self.reader.front_end.begin_transaction()
                 self.status = TransactionStatus.ACTIVE
+            case "LOCK TABLE":
+                self._require_transaction(action)
+                self.reader.describe_query(build_query(f"SELECT 1 FROM {name}"), reads_rows=True)
             case "SAVEPOINT":
                 self._require_transaction(action)
                 if len(self._savepoints) >= MAX_SAVEPOINT_COUNT:

@@ -3,17 +3,20 @@
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
+from crossfeed.serving.administration.system_views import SystemViews
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, SnapshotLostError
 from crossfeed.serving.sql.commands import Parameters, Query, build_query
 from crossfeed.serving.sql.compiler import QueryCompiler, list_references
 from crossfeed.serving.sql.execution import PLAN_COLUMN, ColumnsChangedError, QueryExecution
+from crossfeed.serving.sql.interval_style import check_interval_output
 from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.connection import ConnectionLostError
-from crossfeed.serving.sql.postgres.front_end import SET_CONFIG_REQUEST, FrontEnd
+from crossfeed.serving.sql.postgres.front_end import SET_CONFIG_REQUEST, WAIT_FOR_REQUEST, FrontEnd
 from crossfeed.serving.sql.postgres.zone_dependence import depends_on_time_zone
 from crossfeed.serving.sql.settings import SessionSettings
 from crossfeed.serving.sql.transaction import ReadTransaction
@@ -45,7 +48,10 @@ class SnapshotReader:
         self._settings = settings
         self.transaction = transaction = ReadTransaction(context, login, settings, cancellation)
         analyzer = context.analyzers.get_analyzer(login.view_names)
-        self.front_end = FrontEnd(analyzer, login.user_name, settings, cancellation, self._handle_request)
+        self._system_views = views = SystemViews(login, partial(context.wait_for_writer, cancellation))
+        self.front_end = FrontEnd(
+            analyzer, login.user_name, settings, cancellation, self._handle_request, views.build_settings
+        )
         self._compiler = QueryCompiler(
             context,
             login,
@@ -108,6 +114,8 @@ class SnapshotReader:
                 continue
             if isinstance(compiled, Analysis):
                 return self._execution.open_postgres_result(query, compiled, row_format)
+            if self.front_end.has_interval_style and not query.prefix:
+                check_interval_output(query, compiled, self.describe_query(query), row_format.binary_flags)
             try:
                 return self._execution.open_result(query.prefix, compiled, row_format)
             except ColumnsChangedError:
@@ -131,6 +139,8 @@ class SnapshotReader:
         if state == SET_CONFIG_REQUEST:
             name, value, is_local = arguments
             self._settings.set_value(name.lower(), value, is_local)
+        elif state != WAIT_FOR_REQUEST:
+            self._system_views.handle_request(state, arguments)
         else:
             source, position, shard, view_name = arguments
             self._waiter.wait_for_position(

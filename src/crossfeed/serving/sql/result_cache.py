@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Callable, Hashable
 
+from crossfeed.serving.administration.usage import Method, add_usage
 from crossfeed.serving.admission import LONG_QUERY_SECONDS, POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.wire.results import QueryResult
@@ -34,6 +35,7 @@ class ResultCache:
         own_computation = threading.Event()
         with self._lock:
             if result := self._results.get(key):
+                add_usage(Method.RESULT_CACHE)
                 return result
             computation, owner = self._computations.setdefault(key, (own_computation, cancellation))
         if computation is not own_computation:
@@ -43,7 +45,9 @@ class ResultCache:
                 is_queued = owner.user_name != cancellation.user_name and owner.admitted_at == math.inf
                 if is_queued and time.monotonic() > deadline:
                     break
-            return self._results.get(key) or compute_result()
+            if result := self._results.get(key):
+                add_usage(Method.RESULT_CACHE)
+            return result or compute_result()
         try:
             result = compute_result()
             if result.later_chunks is None:

@@ -2,7 +2,7 @@
 
 import re
 import shlex
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import lru_cache
 from typing import get_args
 
@@ -14,6 +14,7 @@ from crossfeed.serving.wire.startup import Login
 
 _MILLISECONDS_PER_UNIT = {"": 1, "ms": 1, "s": 1000, "min": 60_000, "h": 3_600_000, "d": 86_400_000}
 _TIME_ZONES = {name.lower(): name for name in pytz.all_timezones} | {"z": "UTC"}
+_BOOLEAN_SPELLINGS = {"true": "on", "on": "on", "false": "off", "off": "off"}
 _MAX_SETTING_COUNT = 1000
 _MAX_TIMEOUT_MILLISECONDS = 2**31 - 1
 _ANALYSIS_NAMES = ("datestyle", "search_path", "timezone")
@@ -37,7 +38,6 @@ REPORTED_NAMES = (
 _FIXED_VALUES = {
     "bytea_output": "hex",
     "integer_datetimes": "on",
-    "intervalstyle": "postgres",
     "is_superuser": "off",
     "lc_collate": "C",
     "max_identifier_length": "63",
@@ -54,6 +54,7 @@ _INERT_DEFAULTS = {
     "default_transaction_read_only": "on",
     "extra_float_digits": "1",
     "idle_in_transaction_session_timeout": "0",
+    "idle_session_timeout": "0",
     "jit": "off",
     "lock_timeout": "0",
     "row_security": "on",
@@ -61,6 +62,21 @@ _INERT_DEFAULTS = {
     "transaction_isolation": "repeatable read",
     "transaction_read_only": "on",
     "work_mem": "4MB",
+}
+
+
+# Of the other settings that PostgreSQL lets any user change, only these can change a result or its format.
+# They can be set only to their default.
+_SEMANTIC_NAMES = {
+    *(
+        "array_nulls",
+        "backslash_quote",
+        "default_text_search_config",
+        "exit_on_error",
+        "icu_validation_level",
+    ),
+    *("lc_monetary", "lc_numeric", "lc_time", "quote_all_identifiers", "timezone_abbreviations"),
+    *("transform_null_equals", "xmlbinary", "xmloption"),
 }
 
 
@@ -86,7 +102,9 @@ def _normalize_timeout(value: str) -> str:
 
 def _normalize_time_zone(value: str) -> str:
     name = value.lower()
-    if match := re.fullmatch(r"(gmt|utc)?([+-]?\d\d?)(:00)?", name):
+    if match := re.fullmatch(r"interval ([+-]?\d\d?)(:00){0,2}( hours?)?", name):
+        name = match[1]
+    if match := re.fullmatch(r"(gmt|utc|<[+-]\d\d(?::?00)?>)?([+-]?\d\d?)(:00)?", name):
         # As in PostgreSQL, a bare number counts hours east of Greenwich, and the POSIX forms count west.
         name = f"etc/gmt{int(match[2]) * (1 if match[1] or match[3] else -1):+d}"
     if name not in _TIME_ZONES:
@@ -116,6 +134,12 @@ def _normalize_dialect(value: str) -> str:
     return value.lower()
 
 
+def _normalize_interval_style(value: str) -> str:
+    if value.lower() not in ("postgres", "postgres_verbose", "iso_8601"):  # `sql_standard` changes input too.
+        raise _build_value_error("IntervalStyle", value, "use postgres, postgres_verbose or iso_8601")
+    return value.lower()
+
+
 def _check_float_digits(value: str) -> str:
     if value not in ("1", "2", "3"):
         raise _build_value_error("extra_float_digits", value, "only 1, 2 and 3 are supported")
@@ -127,6 +151,7 @@ _NORMALIZERS: dict[str, Callable[[str], str]] = {
     "crossfeed.dialect": _normalize_dialect,
     "datestyle": _normalize_date_style,
     "extra_float_digits": _check_float_digits,
+    "intervalstyle": _normalize_interval_style,
     "statement_timeout": _normalize_timeout,
     "timezone": _normalize_time_zone,
 }
@@ -135,9 +160,20 @@ SettingsState = tuple[dict[str, str], dict[str, str]]
 
 
 class SessionSettings:
-    """Values by lower-case name. As in PostgreSQL, a rollback undoes SET."""
+    """Values by lower-case name. As in PostgreSQL, a rollback undoes SET.
 
-    def __init__(self, config: GatewayConfig, login: Login, process_id: int, server_version: str) -> None:
+    `read_defaults` returns the settings that PostgreSQL lets any user change.
+    """
+
+    def __init__(
+        self,
+        config: GatewayConfig,
+        login: Login,
+        process_id: int,
+        server_version: str,
+        read_defaults: Callable[[], Mapping[str, str]],
+    ) -> None:
+        self._read_defaults = read_defaults
         user = config.users.get(login.user_name)
         self._fixed_values = _FIXED_VALUES | {
             "crossfeed.backend_pid": str(process_id),
@@ -149,10 +185,14 @@ class SessionSettings:
             "client_encoding": "UTF8",
             "crossfeed.dialect": (user and user.dialect) or config.dialect,
             "datestyle": "ISO, MDY",
+            "intervalstyle": "postgres",
+            "role": "none",
             "search_path": "public",
             "statement_timeout": _normalize_timeout(f"{config.statement_timeout_seconds:f}s"),
             "timezone": "UTC",
         }
+        self._initial_values = self._session_values
+        self._server_defaults: dict[str, str] = {}
         self._local_values: dict[str, str] = {}
         self._merged_state: SettingsState = ({}, {})
         self._merged_values: dict[str, str] = {}
@@ -191,12 +231,27 @@ class SessionSettings:
             raise SqlError(SqlState.UNDEFINED_OBJECT, f'unrecognized configuration parameter "{name}"')
         return value
 
+    def peek_value(self, name: str) -> str:
+        """Like `get_value` for a setting that every session has, but any thread may call it."""
+        return self._local_values.get(name, self._session_values[name])
+
     def set_value(self, name: str, value: str | None, is_local: bool) -> None:
         """Set `name`, for the transaction only if `is_local`. None restores the initial value."""
-        if "." not in name or len(self.values) >= _MAX_SETTING_COUNT:
+        is_known = name in self._session_values and name not in self._server_defaults
+        if not is_known and "." not in name and (default := self._read_defaults().get(name)) is not None:
+            self._server_defaults[name] = default
+            if name in _SEMANTIC_NAMES:
+                self._fixed_values = self._fixed_values | {name: default}
+        elif "." not in name or len(self.values) >= _MAX_SETTING_COUNT:
             self.get_value(name)
         if value is None:
-            value = self._initial_values.get(name, "")
+            value = self._initial_values.get(name, self._server_defaults.get(name, ""))
+        if name in ("role", "session_authorization") and value not in (
+            self._fixed_values["session_authorization"],
+            self._initial_values.get(name),
+        ):
+            raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f'permission denied to set {name} "{value}"')
+        value = _BOOLEAN_SPELLINGS.get(value.lower(), value) if name in self._fixed_values else value
         if value != self._fixed_values.get(name, value):
             raise _build_value_error(name, value, f"only {self._fixed_values[name]} is supported")
         change = {name: _NORMALIZERS.get(name, str)(value)}

@@ -17,6 +17,7 @@ from contextlib import contextmanager, suppress
 import duckdb
 
 from crossfeed.model.schema import Column
+from crossfeed.serving.administration.row_filters import check_row_filter, filter_views
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
 from crossfeed.serving.errors import (
@@ -164,6 +165,7 @@ class ReadTransaction:
                     self._snapshot = latest_views
                     if confirm_snapshot:
                         self._snapshot = confirm_snapshot(self._snapshot)
+                    self._snapshot = filter_views(self._database, self._snapshot, self._login.row_filters)
                     self.is_pinned = needs_pin
                     if needs_pin and self._context.query_nodes:
                         self._context.query_nodes.pins[self] = list_snapshot_ids(self._snapshot)
@@ -172,6 +174,7 @@ class ReadTransaction:
                     if name not in views:
                         raise build_undefined_table_error(name)
                     status.check_view_published(views[name])
+                    check_row_filter(views[name])
                 self._update_variables(views, references)
                 yield views
         finally:

@@ -76,6 +76,7 @@ class QueryDatabase(ViewStore):
             max(2 * limits.large_query_count, limits.slot_count, MIN_USER_QUERY_COUNT),
             config.queue_timeout_seconds or math.inf,
             node_state,
+            measures_cpu=True,
         )
         super().__init__(cache_directory, get_row_bytes(config, limits.total_bytes), self._declare_views)
         self._expression_database = open_expression_database(limits)

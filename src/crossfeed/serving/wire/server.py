@@ -12,9 +12,10 @@ import socket
 import threading
 import time
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import Any, Protocol
 
 from crossfeed.config.gateway import UserConfig
+from crossfeed.serving.administration.messages import CollectActivity, SignalSession
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, translate_transient_errors
@@ -24,7 +25,7 @@ from crossfeed.serving.wire.session import Session
 from crossfeed.serving.wire.startup import STARTUP_TIMEOUT_SECONDS, Authenticator, CancelRequest, Login
 from crossfeed.sources.keepalive import enable_keepalive
 
-_DISCONNECTION_POLL_INTERVAL = 0.5
+_DISCONNECTION_POLL_INTERVAL, _TERMINATION_TIMEOUT = 0.5, 2.0
 
 _logger = logging.getLogger(__name__)
 
@@ -45,12 +46,15 @@ class _Connection:
     client: ClientSocket
     cancellation: Cancellation = field(default_factory=Cancellation)
     login: Login | None = None
+    termination_error: FatalSqlError | None = None
 
-    def terminate(self, error: FatalSqlError) -> None:
+    def terminate(self, error: FatalSqlError, direction: int = socket.SHUT_RDWR) -> None:
+        """With SHUT_RD, the client can still be sent `error`."""
+        self.termination_error = error
         self.cancellation.cancel_statement(error)
         with contextlib.suppress(OSError):
             # SSLSocket.shutdown would switch the session's thread to plaintext.
-            socket.socket.shutdown(self.client.socket, socket.SHUT_RDWR)
+            socket.socket.shutdown(self.client.socket, direction)
 
 
 class SessionServer:
@@ -77,6 +81,21 @@ class SessionServer:
         if target := self._connections.get(key):
             error = SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request")
             target.cancellation.cancel_statement(error)
+
+    async def answer_administration(self, request: CollectActivity | SignalSession) -> Any:
+        if isinstance(request, CollectActivity):
+            return self._context.activity.collect_activity(request.lists_sessions)
+        for key, target in list(self._connections.items()):
+            is_permitted = target.login and request.user_name in (None, target.login.user_name)
+            if int.from_bytes(key[:4]) != request.process_id or not is_permitted:
+                continue
+            if request.terminates:
+                message = "terminating connection due to administrator command"
+                target.terminate(error := FatalSqlError(SqlState.ADMIN_SHUTDOWN, message), socket.SHUT_RD)
+                self._context.loop.call_later(_TERMINATION_TIMEOUT, target.terminate, error)
+            else:
+                self.cancel_statement(key)
+        return None
 
     async def drain_sessions(self) -> None:
         """End each session after its running statement."""
@@ -130,8 +149,8 @@ class SessionServer:
                     client.write_error(FatalSqlError(error.state, error.message, error.hint))
                     client.flush()
                 except ConnectionResetError:
-                    if self._is_draining:
-                        client.write_error(_build_shutdown_error())
+                    if (cause := self._connections[key].termination_error) or self._is_draining:
+                        client.write_error(cause or _build_shutdown_error())
                         client.flush()
         finally:
             self._directory.close_connection(key)

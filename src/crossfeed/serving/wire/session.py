@@ -7,6 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from crossfeed.columnar.allocators import release_free_memory
+from crossfeed.serving.administration.activity import SessionActivity
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
@@ -42,17 +43,28 @@ class Session:
         cancellation: Cancellation,
         key: bytes,
     ) -> None:
-        self._client = client
+        self._client, client_address = client, client.socket.getpeername()[:2]
         self._cancellation = cancellation
         self._key = key
         self._transaction_timeout = context.config.transaction_timeout_seconds
         self._idle_streams = context.idle_streams
         self._settings = SessionSettings(
-            context.config, login, int.from_bytes(key[:4]), context.analyzers.version
+            context.config,
+            login,
+            int.from_bytes(key[:4]),
+            context.analyzers.version,
+            context.analyzers.read_setting_defaults,
         )
         self._reader = SnapshotReader(context, login, self._settings, cancellation, client.write_warning)
         self._transaction = self._reader.transaction
-        self._executor = Executor(client, self._reader, self._settings, cancellation)
+        self._activity = SessionActivity(
+            context.activity,
+            int.from_bytes(key[:4]),
+            client_address,
+            cancellation,
+            lambda: self._settings.peek_value("application_name"),
+        )
+        self._executor = Executor(client, self._reader, self._settings, cancellation, self._activity)
         self._reported_values: dict[str, str] = {}
         self._checked_values: dict[str, str] = {}
         self._is_statement_running = False
@@ -75,6 +87,7 @@ class Session:
             self._write_ready()
             self._handle_messages()
         finally:
+            self._activity.close()
             self._executor.close_portals()
             self._reader.close()
 
@@ -117,6 +130,8 @@ class Session:
         """Return whether the message succeeded. One timeout covers a statement's Parse through Execute."""
         if not self._is_statement_running:
             self._cancellation.start_statement(self._settings.statement_timeout_seconds)
+        if message_type in b"QPBDE":
+            self._activity.start_statement()
         self._is_statement_running = message_type in b"PBD"
         self._transaction.is_last_statement = False
         try:
@@ -125,6 +140,7 @@ class Session:
         except (FatalSqlError, OSError):
             raise
         except SqlError as error:
+            self._activity.finish_statement(error)
             self._client.write_error(error)
         except Exception as error:
             _logger.exception("internal error in a gateway session")
@@ -141,6 +157,7 @@ class Session:
                 self._reported_values[name] = value
                 self._client.write_message(b"S", encode_string(name) + encode_string(value))
         self._checked_values = values
+        self._activity.set_idle(self._executor.status.value)
         self._client.write_message(b"Z", self._executor.status.value)
         self._client.flush()
 
@@ -156,6 +173,8 @@ class Session:
         commands: list[Command | None] = list(map(parse_command, statements))
         for number, command in enumerate(commands or [None], 1):
             self._cancellation.start_statement(self._settings.statement_timeout_seconds)
+            self._activity.start_statement()
+            self._activity.tokens = statements[number - 1] if statements else []
             portal = Portal(self._executor.bind_command(command, NO_PARAMETERS))
             self._executor.add_portal("", portal)
             self._mark_last_statement(number == len(commands))
@@ -171,7 +190,7 @@ class Session:
         type_oids = tuple(int.from_bytes(body.read_bytes(4)) for _ in range(body.read_uint16()))
         if len(statements) > 1:
             raise SqlError(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement")
-        tokens = statements[0] if statements else []
+        self._activity.tokens = tokens = statements[0] if statements else []
         self._executor.check_command_allowed(parse_command(tokens) if tokens else None)
         self._executor.add_statement(name, tokens, type_oids)
         self._client.write_message(b"1")
@@ -179,6 +198,7 @@ class Session:
     def _handle_bind(self, body: MessageBody) -> None:
         portal_name = body.read_string()
         statement = self._executor.get_statement(body.read_string())
+        self._activity.tokens = statement.tokens
         parameter_flags = _read_format_flags(body)
         values = tuple(body.read_value() for _ in range(body.read_uint16()))
         result_flags = _read_format_flags(body)

@@ -5,7 +5,7 @@ import ipaddress
 import secrets
 import ssl
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from scramp import ScramException, ScramMechanism
@@ -13,6 +13,7 @@ from scramp import ScramException, ScramMechanism
 from crossfeed.config.gateway import GatewayConfig, UserConfig
 from crossfeed.model.errors import ConfigError
 from crossfeed.serving.errors import FatalSqlError, SqlState
+from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.wire.protocol import (
     MAX_STARTUP_MESSAGE_BYTES,
     ClientSocket,
@@ -38,6 +39,9 @@ class Login:
     view_names: frozenset[str] | None
     parameters: dict[str, str]
     is_anonymous: bool = False
+    is_admin: bool = False
+    row_filters: Mapping[str, str] = field(default_factory=dict)
+    """By the view's name in folded case."""
 
     def can_read(self, view_name: str) -> bool:
         return self.view_names is None or view_name in self.view_names
@@ -104,8 +108,17 @@ class Authenticator:
             return bool(accounts)
         if (account := accounts.get(login.user_name)) is None:
             return True
-        view_names = account.user.views
-        return view_names is not None and (login.view_names is None or not login.view_names <= {*view_names})
+        current = _build_login(login.user_name, account.user, login.parameters)
+        if login.is_admin > current.is_admin:
+            return True
+        return current.view_names is not None and (
+            login.view_names is None
+            or not login.view_names <= current.view_names
+            or any(
+                current.row_filters.get(name) not in (None, login.row_filters.get(name))
+                for name in map(fold_case, login.view_names)
+            )
+        )
 
     def accept_client(self, client: ClientSocket) -> Login | CancelRequest:
         """Read the startup message and authenticate its user. Raises SqlError to refuse the client."""
@@ -121,11 +134,10 @@ class Authenticator:
                 "connect with sslmode=require",
             )
         user_name = parameters.pop("user", "")
-        accounts, view_names = self._accounts, None
+        accounts = self._accounts
         if accounts or not self._allows_anonymous:
             binding = self._channel_binding if is_encrypted else None
             self._check_password(client, user_name, accounts.get(user_name), binding)
-            view_names = accounts[user_name].user.views
         elif user_name != DEFAULT_USER_NAME:
             raise FatalSqlError(
                 SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
@@ -139,9 +151,9 @@ class Authenticator:
                 f'database "{database_name}" does not exist',
                 f"connect to database {DATABASE_NAME}",
             )
-        return Login(
-            user_name, None if view_names is None else frozenset(view_names), parameters, not accounts
-        )
+        if not accounts:
+            return Login(user_name, None, parameters, is_anonymous=True, is_admin=True)
+        return _build_login(user_name, accounts[user_name].user, parameters)
 
     def _negotiate_encryption(self, client: ClientSocket) -> tuple[int, MessageBody]:
         """Answer each kind of encryption request once, and return the first other message."""
@@ -183,6 +195,11 @@ class Authenticator:
             raise FatalSqlError(
                 SqlState.INVALID_PASSWORD, f'password authentication failed for user "{user_name}"'
             ) from None
+
+
+def _build_login(user_name: str, user: UserConfig, parameters: dict[str, str]) -> Login:
+    row_filters = {fold_case(name): text for name, text in user.row_filters.items()}
+    return Login(user_name, user.readable_views, parameters, is_admin=user.is_admin, row_filters=row_filters)
 
 
 def _exchange_sasl(client: ClientSocket, challenge: bytes) -> MessageBody:

@@ -205,6 +205,7 @@ class Analyzers:
     def __init__(self, config: GatewayConfig, cache_directory: Path) -> None:
         self._server = PostgresServer(cache_directory / "postgres", config.postgres_directory)
         self._lock = threading.Lock()
+        self._setting_defaults: dict[str, str] = {}
         self._analyzers: dict[frozenset[str] | None, Analyzer] = {None: Analyzer(self._server)}
 
     def start_server(self) -> None:
@@ -226,6 +227,18 @@ class Analyzers:
     def version(self) -> str:
         with translate_server_errors():
             return self._server.version
+
+    def read_setting_defaults(self) -> dict[str, str]:
+        """Return the settings that any user may change, by lower-case name."""
+        if not self._setting_defaults:
+            sql = "SELECT lower(name), current_setting(name) FROM pg_settings WHERE context = 'user'"
+            with self._server.borrow_connection(
+                DEFAULT_USER_NAME, {"search_path": "pg_catalog"}
+            ) as connection:
+                self._setting_defaults = {
+                    name or "": value or "" for name, value in connection.fetch_rows(sql)
+                }
+        return self._setting_defaults
 
     def get_analyzer(self, view_names: frozenset[str] | None) -> Analyzer:
         with self._lock:

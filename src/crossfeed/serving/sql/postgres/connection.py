@@ -19,7 +19,7 @@ from crossfeed.serving.sql.commands import Parameters
 from crossfeed.serving.sql.lexer import fold_case
 
 _MAX_NOTICE_COUNT = 10_000
-_GATEWAY_SETTING_NAMES = {"crossfeed.backend_pid", "crossfeed.dialect"}
+_GATEWAY_SETTING_NAMES = {"crossfeed.backend_pid", "crossfeed.dialect", "crossfeed.system_rows"}
 _SHUTDOWN_STATES = ("57P01", "57P02")  # These can arrive before the socket closes.
 # Corrupt data, a missing file and an I/O error. A client can cause them too, but not for a table's file.
 _FILE_ERROR_STATES = ("XX001", "58P01", "58030")

@@ -39,6 +39,7 @@ from crossfeed.serving.wire.protocol import decode_text
 # The SQLSTATEs with which the functions of setup.sql send their arguments.
 SET_CONFIG_REQUEST = "CF001"
 WAIT_FOR_REQUEST = "CF002"
+_REQUEST_CLASS = "CF"
 _SETTINGS_READ_PATTERN = re.compile("current_setting|pg_settings|pg_show_all_settings", re.IGNORECASE)
 _INVALID_QUERY_CLASSES = ("22", "42")
 _MAX_COLUMN_COUNT = 1600
@@ -49,7 +50,10 @@ Row = list[bytes | None]
 
 
 class FrontEnd:
-    """`handle_request` gets the SQLSTATE and the arguments of each call of `set_config` or `wait_for`."""
+    """`handle_request` gets the SQLSTATE and the arguments of each call of a function such as `set_config`.
+
+    `build_settings` returns the further settings that a query's text needs.
+    """
 
     def __init__(
         self,
@@ -58,7 +62,9 @@ class FrontEnd:
         settings: SessionSettings,
         cancellation: Cancellation,
         handle_request: Callable[[str, list[Any]], None],
+        build_settings: Callable[[str], dict[str, str]],
     ) -> None:
+        self._build_settings = build_settings
         self._analyzer = analyzer
         self._user_name = user_name
         self._settings = settings
@@ -66,6 +72,11 @@ class FrontEnd:
         self._handle_request = handle_request
         self._transaction_time: str | None = None
         self._clock_words = ClockWordReplacer(self.fetch_rows, self.begin_transaction)
+
+    @property
+    def has_interval_style(self) -> bool:
+        """Whether IntervalStyle differs from its default."""
+        return self._settings.get_value("intervalstyle") != "postgres"
 
     def begin_transaction(self) -> str:
         """Return the transaction's start time, which its first call fixes."""
@@ -163,7 +174,9 @@ class FrontEnd:
         tokens = list(tokenize_sql(analysis.sql))
         self._clock_words.refuse_document_words(analysis, parameters)
         flags = expand_format_flags(row_format.binary_flags, len(columns))
-        settings = self._settings.get_execution_values()
+        settings = self._settings.get_execution_values() | self._build_settings(analysis.sql)
+        if self.has_interval_style:
+            settings["intervalstyle"] = self._settings.get_value("intervalstyle")
         if not _SETTINGS_READ_PATTERN.search(analysis.sql):
             del settings["statement_timeout"]  # The backend's timer would run on between fetches.
         with self._analyzer.server.borrow_connection(self._user_name, settings) as connection:
@@ -182,7 +195,7 @@ class FrontEnd:
                     yield chunk, False
             notices = list(connection.notices)
         for notice in notices:
-            if notice.state in (SET_CONFIG_REQUEST, WAIT_FOR_REQUEST):
+            if notice.state.startswith(_REQUEST_CLASS):
                 self._handle_request(notice.state, json.loads(notice.message))
         yield chunk, True
 

@@ -20,7 +20,8 @@ DO $$ BEGIN EXECUTE (
     FROM pg_proc
     WHERE proname ~ '_to_xml' OR provolatile = 'v' AND proname NOT IN (
         'array_sample', 'array_shuffle', 'clock_timestamp', 'gen_random_uuid', 'pg_advisory_unlock_all',
-        'pg_database_size', 'pg_indexes_size', 'pg_is_in_recovery', 'pg_is_wal_replay_paused', 'pg_jit_available',
+        'pg_database_size', 'pg_get_sequence_data', 'pg_indexes_size',
+        'pg_is_in_recovery', 'pg_is_wal_replay_paused', 'pg_jit_available',
         'pg_partition_ancestors', 'pg_partition_tree', 'pg_relation_size', 'pg_sequence_last_value', 'pg_sleep',
         'pg_sleep_for', 'pg_sleep_until', 'pg_table_size', 'pg_total_relation_size', 'random', 'random_normal',
         'timeofday', 'uuidv4', 'uuidv7'
@@ -53,6 +54,57 @@ CREATE FUNCTION crossfeed.wait_for(source text, "position" pg_lsn, shard bigint 
     RETURNS boolean RETURN crossfeed.wait_for(source, "position"::text, shard, view_name);
 CREATE FUNCTION crossfeed.wait_for(source text, "position" numeric, shard bigint = NULL, view_name text = NULL)
     RETURNS boolean RETURN crossfeed.wait_for(source, "position"::text, shard, view_name);
+
+-- The sessions and their statistics are the gateway's too. system_views.py supplies the rows in a setting.
+SET allow_system_table_mods = on;
+CREATE FUNCTION information_schema.get_system_rows(name text) RETURNS json STABLE
+    RETURN nullif(current_setting('crossfeed.system_rows', true), '')::json -> name;
+CREATE OR REPLACE VIEW pg_catalog.pg_locks AS SELECT * FROM json_populate_recordset(NULL::pg_locks, '[]');
+CREATE OR REPLACE VIEW pg_catalog.pg_stat_activity AS
+    SELECT (SELECT oid FROM pg_database) AS datid, datname, pid, leader_pid,
+        (SELECT oid FROM pg_roles WHERE rolname = usename) AS usesysid, usename, application_name, client_addr,
+        client_hostname, client_port, backend_start, xact_start, query_start, state_change, wait_event_type,
+        wait_event, state, backend_xid, backend_xmin, query_id, query, backend_type
+    FROM json_populate_recordset(NULL::pg_stat_activity, information_schema.get_system_rows('sessions'));
+CREATE VIEW pg_catalog.pg_stat_statements AS
+    SELECT (SELECT oid FROM pg_roles WHERE rolname = usename) AS userid, (SELECT oid FROM pg_database) AS dbid,
+        true AS toplevel, *
+    FROM json_to_recordset(information_schema.get_system_rows('shapes')) AS shapes (
+        usename name, queryid bigint, query text, calls bigint, total_exec_time float8, max_exec_time float8,
+        mean_exec_time float8, rows bigint, total_cpu_time float8, failed_calls bigint, cached_calls bigint,
+        maintained_calls bigint, rollup_calls bigint
+    );
+GRANT SELECT ON pg_stat_statements TO PUBLIC;
+CREATE FUNCTION pg_catalog.pg_stat_statements_reset() RETURNS timestamptz LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE INFO SQLSTATE 'CF004' USING MESSAGE = '[]';
+    RETURN clock_timestamp();
+END $$;
+CREATE FUNCTION information_schema.signal_session(process_id integer, terminates boolean)
+    RETURNS boolean STRICT LANGUAGE plpgsql AS $$
+DECLARE
+    session json := (
+        SELECT value FROM json_array_elements(information_schema.get_system_rows('sessions'))
+        WHERE value ->> 'pid' = process_id::text
+    );
+BEGIN
+    IF session IS NULL THEN
+        RETURN false;
+    ELSIF session ->> 'state' IS NULL THEN
+        RAISE insufficient_privilege USING MESSAGE = format('permission denied to signal session %s', process_id),
+            HINT = 'another user''s session needs is_admin = true';
+    END IF;
+    RAISE INFO SQLSTATE 'CF003' USING MESSAGE = json_build_array(process_id, terminates);
+    RETURN true;
+END $$;
+ALTER FUNCTION pg_cancel_backend RENAME TO backend_cancel;
+ALTER FUNCTION pg_terminate_backend RENAME TO backend_terminate;
+ALTER FUNCTION pg_blocking_pids RENAME TO backend_blocking_pids;
+CREATE FUNCTION pg_catalog.pg_cancel_backend(integer) RETURNS boolean
+    RETURN information_schema.signal_session($1, false);
+CREATE FUNCTION pg_catalog.pg_terminate_backend(pid integer, timeout bigint = 0) RETURNS boolean
+    RETURN information_schema.signal_session(pid, true);
+CREATE FUNCTION pg_catalog.pg_blocking_pids(integer) RETURNS integer[] STRICT RETURN '{}'::integer[];
 
 -- The start of the client's transaction. clock.py substitutes these for the built-in functions.
 CREATE FUNCTION information_schema.now() RETURNS timestamptz STABLE
