@@ -10,6 +10,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from crossfeed.cluster.configuration.reload import ConfigWatcher
 from crossfeed.cluster.runtime.node import CoordinatorLink, Node, retry_transient_errors
 from crossfeed.cluster.transport.connection import Connection
@@ -217,7 +219,8 @@ def _serve_views(
             error = (
                 TransientError(problem) if (problem := pool.find_problem()) else source.get_metadata_error()
             )
-            link.notify(build_served_report(node.listen_address, store.get_latest_views(), error))
+            report = build_served_report(node.listen_address, store.get_latest_views(), error)
+            link.notify(replace(report, queries=router.collector.report))
             await asyncio.sleep(_STATUS_REPORT_INTERVAL * node.config.polling_scale)
 
     async def share_clock() -> None:
@@ -265,6 +268,7 @@ def _serve_views(
     watcher.subscribe(lambda config: pool.publisher.set_roots({Root.USERS: config.gateway.users}))
     return asyncio.gather(
         pool.run(),
+        router.collector.run(),
         link.run(),
         link.synchronize_clock(),
         share_clock(),
