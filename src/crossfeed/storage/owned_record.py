@@ -3,6 +3,7 @@
 import logging
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Generic, Self, TypeVar
 
 import msgspec
@@ -11,6 +12,7 @@ from crossfeed.model.errors import FencedError, TransientError
 from crossfeed.storage.metadata_store import ABSENT, HistoryCopyError, MetadataStore
 
 ValueT = TypeVar("ValueT")
+_RETRY_DELAY = 0.1
 _logger = logging.getLogger(__name__)
 
 
@@ -83,8 +85,23 @@ class OwnedRecord(Generic[ValueT]):
                 if not is_outcome_unknown:
                     _logger.warning("retrying the write of %s: %s", self._key, error)
                 is_outcome_unknown, self.write_error = True, str(error)
-                time.sleep(0.1)
+                time.sleep(_RETRY_DELAY)
         self.write_error = None
         if revision is None:
             raise FencedError(f"another process has taken over {self._key}")
         self.value, self.revision = value, revision
+
+    def repeat_write(self, value: ValueT) -> None:
+        """Like `write`, after another process has been asked for the same write, with an unknown outcome."""
+        try:
+            self.write(value)
+        except FencedError:
+            while True:
+                with suppress(TransientError):
+                    entry = self._metadata.get(self._key)
+                    break
+                time.sleep(_RETRY_DELAY)
+            # Each process encodes a set in its own order.
+            if entry is None or msgspec.msgpack.decode(entry.value, type=type(value)) != value:
+                raise
+            self.value, self.revision = value, entry.revision

@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from crossfeed.cluster.capture.role import _ActiveCapture
+from crossfeed.cluster.capture.active_capture import ActiveCapture
 from crossfeed.cluster.runtime.lease import get_lease_duration
 from crossfeed.config.pipeline import Config
 from crossfeed.storage.owned_record import read_record
@@ -46,7 +46,7 @@ def test_session_that_returns_no_batch_makes_its_lease_probe_the_route(silent_se
     capture = MagicMock(_last_success_at=time.monotonic() - silent_seconds)
     capture._config.get_segment_interval.return_value = 3600
     capture._has_stopped.wait.side_effect = [False, True]
-    _ActiveCapture._report_waits(capture)
+    ActiveCapture._report_waits(capture)
     calls = capture._lease.report_progress.call_args_list
     assert [call.kwargs for call in calls] == [{"is_behind": True}] * is_behind
 

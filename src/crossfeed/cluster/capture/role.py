@@ -4,491 +4,37 @@ import asyncio
 import logging
 import threading
 import time
-from collections import deque
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
 
-from msgspec.structs import replace
-
-from crossfeed.catalog.digests import find_reconfigured_mirrors
-from crossfeed.catalog.source_catalog import merge_tables
-from crossfeed.cluster.capture.backfill import BackfillError
+from crossfeed.cluster.capture.active_capture import HANDOVER_TIMEOUT, ActiveCapture, get_url, has_shard
+from crossfeed.cluster.capture.coordinator_client import CoordinatorClient
 from crossfeed.cluster.capture.counters import CaptureTotals
 from crossfeed.cluster.capture.heads import HeadService
-from crossfeed.cluster.capture.identity import (
-    drop_logs_of_moved_shards,
-    find_previous_url,
-    is_url_edited,
-    matches_last_url,
-    store_database_id,
-    verify_identity,
-)
-from crossfeed.cluster.capture.location_requests import find_requested_locations, read_other_records
 from crossfeed.cluster.capture.lookups import LookupService
-from crossfeed.cluster.capture.previous_logs import PreviousLogs
-from crossfeed.cluster.capture.repair_groups import RepairGroups
-from crossfeed.cluster.capture.retention import (
-    BackfillRequest,
-    abandon_log,
-    find_garbage,
-    find_readers,
-    has_finished_scans,
-    list_backfill_requests,
-)
-from crossfeed.cluster.capture.session import CaptureSession, UnreadableStateError
-from crossfeed.cluster.capture.suspensions import Suspensions
 from crossfeed.cluster.capture.url_files import UrlFiles
 from crossfeed.cluster.configuration.reload import ConfigWatcher
-from crossfeed.cluster.runtime.backoff import Backoff
 from crossfeed.cluster.runtime.health import measure_source_delay
 from crossfeed.cluster.runtime.lease import HANDOVER_DELAY, Lease
-from crossfeed.cluster.runtime.node import CoordinatorLink, Node, RepeatedErrorLog
+from crossfeed.cluster.runtime.node import Node
 from crossfeed.cluster.transport.connection import Connection
-from crossfeed.cluster.transport.messages import (
-    CaptureReport,
-    HeadRead,
-    Message,
-    ReadHead,
-    ReadViews,
-    ViewsRead,
-)
-from crossfeed.cluster.transport.view_relay import ViewFollower
+from crossfeed.cluster.transport.messages import Message, ReadHead
 from crossfeed.columnar.allocators import start_releasing_free_memory
-from crossfeed.config.definitions import UNKNOWN_URL
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import (
     ConfigError,
-    CrossfeedError,
-    DataError,
     FencedError,
-    LogGapError,
-    TableRedefinedError,
     TransientError,
 )
-from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import Source
 from crossfeed.sources.rate_limit import use_capture_budget
 from crossfeed.sources.registry import create_source
-from crossfeed.storage.history import UNCOPIED_CATALOG_KEY
-from crossfeed.storage.marker import check_marker
-from crossfeed.storage.object_store import LARGE_PROBE_SIZE, ObjectStoreError
-from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_guard import PipelineGuard
-from crossfeed.storage.record_copies import RecordCopier
-from crossfeed.storage.records import CaptureRecord, ShardId, ViewDefinition, ViewSnapshot
-from crossfeed.storage.segments import Segment, Stream
-from crossfeed.storage.temporary_files import translate_full_disk
+from crossfeed.storage.records import ShardId
 
-_TRANSIENT_RETRY_DELAY = 0.5
-_PERMANENT_RETRY_DELAY = 10.0
-_HANDOVER_TIMEOUT = 10.0
-_UNREADABLE_STATE_TIMEOUT = 15.0
-_RESENT_HEADER_COUNT = 32
-_MAX_HEALTHY_LAG = 1.5
-_CATALOG_COPY_TIMEOUT, _CATALOG_COPY_POLL_INTERVAL = 5.0, 0.1
-_CATALOG_POLL_INTERVAL = 1.0
-_WAIT_POLL_INTERVAL = 1.0
-_GARBAGE_COLLECTION_INTERVAL = 5.0
-_LOCATION_REQUEST_POLL_INTERVAL = 5.0
-_GAP_BACKOFF_DELAYS = (2.0, 600.0)
-"""Between new logs whose repairs do not finish. One that finishes ends the delay."""
 _logger = logging.getLogger(__name__)
-
-
-def _has_shard(config: Config, shard_id: ShardId) -> bool:
-    urls = config.sources[shard_id.source].urls if shard_id.source in config.sources else []
-    return 0 <= shard_id.shard < len(urls) and urls[shard_id.shard] != UNKNOWN_URL
-
-
-def _get_url(config: Config, shard_id: ShardId) -> str:
-    return config.sources[shard_id.source].urls[shard_id.shard]
-
-
-class _ActiveCapture:
-    """Runs sessions, one after another. Returns once the shard is neither configured nor read by a view."""
-
-    def __init__(
-        self,
-        node: Node,
-        watcher: ConfigWatcher,
-        shard_id: ShardId,
-        lease: Lease,
-        report: Callable[[CaptureReport], None],
-        totals: CaptureTotals,
-        lookups: LookupService,
-        heads: HeadService,
-        request_views: Callable[[ReadViews], ViewsRead],
-        earlier_configs: Sequence[Config],
-    ) -> None:
-        self._node = node
-        self._watcher = watcher
-        self._shard_id = shard_id
-        self._lease = lease
-        self._report = report
-        self._totals = totals
-        self._lookups = lookups
-        self._heads = heads
-        self._suspensions = Suspensions()
-        self._repair_groups = RepairGroups(shard_id)
-        self._gap_backoff = Backoff(*_GAP_BACKOFF_DELAYS)
-        self._errors = RepeatedErrorLog("capture")
-        self._is_blocked = False
-        self._wait_message: str | None = None
-        self._report_lock = threading.RLock()  # Keeps the reported records in order.
-        self._complete_at = 0.0
-        self._last_success_at = time.monotonic()
-        self._state_unreadable_since: float | None = None
-        self._has_stopped = threading.Event()
-        empty = CaptureRecord(0, Stream(f"{shard_id.key}/log"), Stream(f"{shard_id.key}/state"))
-        self._record = OwnedRecord.acquire(
-            node.storage.metadata,
-            shard_id.key,
-            CaptureRecord,
-            lambda stored: replace(stored, writer=stored.writer + 1) if stored else empty,
-        )
-        # The log may have to be released, with the newest credentials for its URL.
-        matching = [
-            item for item in earlier_configs if matches_last_url(_get_url(item, shard_id), self._record.value)
-        ]
-        self._config = self._seen_config = matching[-1] if matching else node.config
-        self._source = self._create_source()
-        url_files = UrlFiles(node.config.local_directory, node.storage.pipeline_id, shard_id)
-        self._previous_logs = PreviousLogs(
-            url_files, self._source, [_get_url(item, shard_id) for item in earlier_configs]
-        )
-        self._requested_locations: frozenset[str] = frozenset()
-        self._view_follower = ViewFollower(node.storage.metadata, shard_id, request_views)
-        self._views = self._view_follower.views
-
-    def run(self) -> None:
-        threading.Thread(target=self._maintain_periodically, daemon=True).start()
-        threading.Thread(target=self._report_waits, daemon=True).start()
-        if self._record.value.writer == 0:  # The first batch may have to wait for the compiler.
-            self._send_report(None)
-        self._heads.is_active = True
-        try:
-            while _has_shard(self._watcher.file_config, self._shard_id) or self._record.value.checkpoint:
-                self._lease.check()
-                views = self._views
-                self._follow_config(views)
-                started_at = time.monotonic()
-                try:
-                    with translate_full_disk():
-                        self._run_session(views)
-                except FencedError:
-                    raise
-                except TableRedefinedError as error:
-                    _logger.warning("%s", error)
-                except BackfillError as error:
-                    self._suspensions.add(error, list_backfill_requests(self._views, self._shard_id))
-                except UnreadableStateError as error:
-                    self._handle_unreadable_state(error, views)
-                except ObjectStoreError as error:
-                    self._handle_error(error, views)
-                    self._wait_for_store()
-                except CrossfeedError as error:
-                    if isinstance(error, TransientError):
-                        self._heads.add_observation(started_at, HeadRead(self._get_generation(), None))
-                    self._handle_error(error, views)
-                    has_lasted = time.monotonic() - self._last_success_at > _HANDOVER_TIMEOUT
-                    if has_lasted and isinstance(error, TransientError) and self._node.config.metadata:
-                        raise  # A standby may be able to reach what this process cannot.
-        finally:
-            self._heads.is_active = False
-            self._has_stopped.set()
-
-    def _handle_unreadable_state(self, error: UnreadableStateError, views: ViewSnapshot) -> None:
-        """The log cannot continue without the state. A store may deny an object for a while, though."""
-        self._state_unreadable_since = self._state_unreadable_since or time.monotonic()
-        is_lost = time.monotonic() - self._state_unreadable_since > _UNREADABLE_STATE_TIMEOUT
-        self._handle_error(LogGapError(error.message) if is_lost else error, views)
-
-    def _get_generation(self) -> int:
-        record = self._record.value
-        return record.checkpoint.position.generation if record.checkpoint else record.first_generation
-
-    def _wait_for_store(self) -> None:
-        """Delay the next session, whose first write would otherwise hang in the same stall."""
-        deadline = time.monotonic() + _HANDOVER_TIMEOUT  # A slow link can fail probes and still take writes.
-        while time.monotonic() < deadline and not self._node.storage.objects.probe_writes(LARGE_PROBE_SIZE):
-            self._lease.check()
-            time.sleep(_TRANSIENT_RETRY_DELAY * self._config.polling_scale)
-        self._last_success_at = time.monotonic()
-
-    def _follow_config(self, views: ViewSnapshot) -> bool:
-        """Adopt the catalog's definitions or a reloaded file. Return whether the source's section changed.
-
-        A shard that has been removed keeps its last settings, with which its log is released.
-        """
-        config, name = self._watcher.adopt_definitions(views.catalog.applied), self._shard_id.source
-        if config is not self._seen_config:
-            self._seen_config = config
-            self._suspensions.clear()
-            self._gap_backoff.reset()
-        if not _has_shard(config, self._shard_id) or config.sources[name] == self._config.sources[name]:
-            return False
-        if self._is_renumbered(_get_url(config, self._shard_id)):
-            return False
-        self._config = config
-        self._source = self._create_source()
-        return True
-
-    def _is_renumbered(self, url: str) -> bool:
-        """Return whether `url` may be another shard's, as the file has other shards than the catalog."""
-        sources = (
-            config.sources.get(self._shard_id.source)
-            for config in (self._watcher.file_config, self._watcher.config)
-        )
-        shard_counts = {len(source.urls) for source in sources if source}
-        return len(shard_counts) > 1 and is_url_edited(url, self._record.value)
-
-    def _create_source(self) -> Source:
-        config = self._config.sources[self._shard_id.source]
-        return create_source(*self._shard_id, config, self._node.storage.pipeline_id, self._totals.meter)
-
-    def _find_conflict(self, config: Config, views: ViewSnapshot) -> ViewDefinition | None:
-        """Return a build that was planned for other settings of this shard's tables than `config` has."""
-        for definition in find_readers(views, self._shard_id):
-            reconfigured = find_reconfigured_mirrors(config, definition)
-            if any(mirror in reconfigured for mirror in definition.get_captured_mirrors(self._shard_id)):
-                return definition
-        return None
-
-    def _run_session(self, views: ViewSnapshot) -> None:
-        """Capture until the catalog needs other tables or another backfill."""
-        tables = self._get_tables(views)
-        if not tables:
-            self._release_source()
-            self._send_report(None)
-            time.sleep(_TRANSIENT_RETRY_DELAY * self._config.polling_scale)
-            return
-        requests = self._list_runnable_requests(views)
-        interval = self._config.get_segment_interval()
-        with self._open_session(tables, requests, views) as session:
-            while True:
-                self._lease.check()
-                change_count = self._totals.change_count
-                session.previous_url_digests = frozenset(self._previous_logs.list_previous_urls(self._source))
-                session.capture_batch(interval, views)
-                if probe := session.last_probe:  # The batch shows that the probed server has this log.
-                    self._heads.add_observation(probe[0], HeadRead(*probe[1]))
-                changes_per_second = (self._totals.change_count - change_count) / interval
-                interval = self._config.get_segment_interval(changes_per_second)
-                self._reset_backoff_if_repaired()
-                self._suspensions.observe_changes(session.changed_at)
-                if not self._requested_locations <= self._record.value.compared_locations:
-                    self._requested_locations = frozenset()
-                    return  # `verify_identity` answers the request.
-                if views is not self._views:
-                    views = self._views
-                    if self._follow_config(views):
-                        return
-                    runnable = self._list_runnable_requests(views)
-                    if self._get_tables(views) != tables or not set(runnable) <= set(session.requests):
-                        return
-
-    def _reset_backoff_if_repaired(self) -> None:
-        if has_finished_scans(self._record.value):
-            self._gap_backoff.reset()
-
-    def _list_runnable_requests(self, views: ViewSnapshot) -> list[BackfillRequest]:
-        requests = self._suspensions.select_runnable(list_backfill_requests(views, self._shard_id))
-        requests = self._repair_groups.select_complete(requests, views, self._record.value, time.monotonic())
-        return [item for item in requests if item.table.name not in self._record.value.table_errors]
-
-    def _wait_for_catalog_copy(self) -> None:
-        """After a start with an edited file, the coordinator's first commit writes the copy."""
-        deadline = time.monotonic() + _CATALOG_COPY_TIMEOUT
-        while self._node.storage.metadata.get(UNCOPIED_CATALOG_KEY):
-            if time.monotonic() > deadline:
-                raise TransientError("the coordinator has yet to copy the last catalog to the object store")
-            self._lease.check()
-            time.sleep(_CATALOG_COPY_POLL_INTERVAL)
-
-    @contextmanager
-    def _open_session(
-        self, tables: list[TableSchema], requests: list[BackfillRequest], views: ViewSnapshot
-    ) -> Iterator[CaptureSession]:
-        if self._is_renumbered(self._source.context.url):
-            raise TransientError(
-                f"{self._source.context.label} has another URL, in a file whose shards are not applied",
-                "Apply that file, or restore the previous one.",
-            )
-        check_marker(self._node.storage)
-        self._wait_for_catalog_copy()
-        store = self._node.storage.objects
-        names = [table.name for table in tables]
-        database_id = verify_identity(self._source, names, self._record, self._node.storage.metadata)
-        drop_logs_of_moved_shards(self._source, database_id, self._node.storage.metadata)
-        self._previous_logs.register_url(self._source, self._record.value)
-        session = CaptureSession(
-            self._source,
-            store,
-            self._record,
-            tables,
-            requests,
-            views,
-            self._totals,
-            self._report_progress,
-            self._node.clock.get_time,
-            database_id,
-        )
-        self._lookups.session, self._state_unreadable_since = session, None
-        try:
-            with self._previous_logs.release_during_session(self._source, database_id, self._record.value):
-                store_database_id(self._source, database_id, self._record)
-                yield session
-        finally:
-            session.close()
-            self._lookups.session = None
-            self._source.context.waits.clear()
-
-    def _get_tables(self, views: ViewSnapshot) -> list[TableSchema]:
-        if definition := self._find_conflict(self._config, views):
-            raise TransientError(
-                f"the tables of view {definition.name!r} are configured differently in this capture's file",
-                "Update that file, and run `crossfeed apply`.",
-            )
-        return merge_tables(views.catalog.definitions).get(self._shard_id, [])
-
-    def _handle_error(self, error: CrossfeedError, views: ViewSnapshot) -> None:
-        """Report `error`. Start a new log if the old one can never get past it, and otherwise wait."""
-        self._reset_backoff_if_repaired()  # The session's last write may have finished the repair.
-        is_log_unusable = self._record.value.checkpoint is not None and (
-            isinstance(error, LogGapError) or (isinstance(error, DataError) and self._source.logs_every_write)
-        )
-        self._send_report(str(error), is_blocked=not isinstance(error, TransientError))
-        if is_log_unusable and self._gap_backoff.is_due():
-            try:
-                # Another database lacks the tables, and the checkpoint must be kept for the right one.
-                # But a shard that now has the previous URL may need the capacity of this log's slot.
-                if not find_previous_url(self._source, self._record.value):
-                    self._source.check_new_log(self._get_tables(views))
-            except CrossfeedError as cause:
-                self._send_report(f"{error.message}; repair cannot start: {cause}", is_blocked=True)
-            else:
-                _logger.warning("starting a new log, and repairing the views from it")
-                self._suspensions.clear()  # The change that corrects a table may be in the gap.
-                self._gap_backoff.record_attempt()
-                self._record.write(abandon_log(self._record.value, str(error)))
-                self._send_report(str(error))
-                return
-        is_postponed = is_log_unusable and not self._gap_backoff.is_due()
-        delay = _TRANSIENT_RETRY_DELAY if isinstance(error, TransientError) else _PERMANENT_RETRY_DELAY
-        deadline = time.monotonic() + delay
-        while (
-            time.monotonic() < deadline
-            and not (is_postponed and self._gap_backoff.is_due())
-            and self._views.catalog == views.catalog
-            and self._watcher.config is self._seen_config
-        ):
-            time.sleep(0.1)
-
-    def _release_source(self) -> None:
-        """Stop holding the log of a source that no view reads any more."""
-        record = self._record.value
-        if record.checkpoint is None:
-            return
-        record = replace(
-            record,
-            writer=record.writer + 1,
-            backfills=(),
-            locations=frozenset(),
-            database_id="",
-            last_offsets=record.collect_last_offsets(),
-        )
-        self._record.write(record)
-        self._source.drop()
-        self._previous_logs.release_all(self._source, record)
-        self._record.write(abandon_log(record, "no view read the source for a time"))
-        _logger.info("no view reads %s, so its log has been released", self._source.context.label)
-
-    def _report_progress(self, complete_at: float) -> None:
-        self._complete_at, self._last_success_at = complete_at, time.monotonic()
-        max_lag = _MAX_HEALTHY_LAG + self._config.get_segment_interval()
-        self._lease.report_progress(is_behind=self._node.clock.get_time() - complete_at > max_lag)
-        self._send_report(None)
-
-    def _send_report(self, error: str | None, is_blocked: bool = False) -> None:
-        with self._report_lock:
-            self._errors.set_error(error)
-            self._is_blocked = is_blocked
-            record = self._record.value
-            record = replace(record, complete_at=self._complete_at or record.complete_at)
-            segments = {}
-            if session := self._lookups.session:
-                segments, session.unreported_segments = session.unreported_segments, {}
-            self._report(
-                CaptureReport(
-                    self._shard_id,
-                    record,
-                    error,
-                    self._totals.get_counters(),
-                    is_blocked,
-                    self._suspensions.list_errors(record),
-                    session.history_start if session else None,
-                    segments,
-                    wait=self._wait_message,
-                    unreadable_object_names=self._suspensions.list_unreadable_objects(),
-                    catalog_revision=self._views.catalog_revision,
-                    warnings=self._previous_logs.list_failures(),
-                )
-            )
-
-    def _report_waits(self) -> None:
-        """Log and report each change of the overdue waits. The threads that wait cannot do that."""
-        while not self._has_stopped.wait(_WAIT_POLL_INTERVAL):
-            session = self._lookups.session
-            silent_seconds = time.monotonic() - self._last_success_at
-            if session and silent_seconds > _MAX_HEALTHY_LAG + self._config.get_segment_interval():
-                self._lease.report_progress(is_behind=True)  # A standby may have a route to the source.
-            error = session.background_error if session else None
-            if isinstance(error, TransientError) and not self._errors.message:
-                self._send_report(str(error))  # The log's thread may take another timeout to notice.
-            context = self._source.context
-            subject = context.waits.describe_overdue()
-            message = subject and f"the capture of {context.label} is waiting for {subject}"
-            if message != self._wait_message:
-                _logger.log(logging.WARNING if message else logging.INFO, message or "the wait has ended")
-                with self._report_lock:
-                    self._wait_message = message
-                    self._send_report(self._errors.message, self._is_blocked)
-
-    def _maintain_periodically(self) -> None:
-        """Follow the catalog and delete garbage, without delaying the log."""
-        storage, scale = self._node.storage, self._node.config.polling_scale
-        collected_at, collected_state, polled_at = 0.0, None, 0.0
-        while not self._has_stopped.wait(_CATALOG_POLL_INTERVAL * scale):
-            try:
-                self._views = self._view_follower.refresh_views()
-                if time.monotonic() - polled_at >= _LOCATION_REQUEST_POLL_INTERVAL * scale:
-                    other_records = read_other_records(self._source, storage.metadata)
-                    self._requested_locations = find_requested_locations(self._source, other_records)
-                    polled_at = time.monotonic()
-                record = self._record.value
-                state = (
-                    record.writer,
-                    record.log.first_sequence,
-                    record.state.first_sequence,
-                    len(record.backfills),
-                )
-                if (
-                    state != collected_state
-                    and time.monotonic() - collected_at >= _GARBAGE_COLLECTION_INTERVAL * scale
-                ):
-                    names = storage.objects.list_names(self._shard_id.key)
-                    if (record := self._record.value).checkpoint is None and record.gap_cause:
-                        # The last segment, which has the previous record, is garbage too.
-                        RecordCopier(storage.objects, self._shard_id.key).write_copy(record.writer, record)
-                    storage.objects.delete(find_garbage(record, names))
-                    collected_at, collected_state = time.monotonic(), state
-            except TransientError as error:
-                _logger.warning("%s", error)
 
 
 def prepare_capture(config: Config, shard_id: ShardId) -> None:
     """Import and compile the connector, which would delay a start or takeover. Call before `run_capture`."""
-    if not _has_shard(config, shard_id):
+    if not has_shard(config, shard_id):
         choices = [
             f"--source {name} --shard 0..{len(item.urls) - 1}" for name, item in config.sources.items()
         ]
@@ -503,48 +49,33 @@ def prepare_capture(config: Config, shard_id: ShardId) -> None:
 
 async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> None:
     loop = asyncio.get_running_loop()
-    last_report: CaptureReport | None = None
     totals = CaptureTotals()
     lookups, heads = LookupService(totals.meter), HeadService()
-    recent_segments: deque[tuple[str, Segment]] = deque(maxlen=_RESENT_HEADER_COUNT)
 
     earlier_configs = [node.config]  # The last with each of the shard's URLs, oldest first.
 
     def remember_config(config: Config) -> None:
         nonlocal earlier_configs
-        if _has_shard(config, shard_id):
-            url = _get_url(config, shard_id)
-            earlier_configs = [*(item for item in earlier_configs if _get_url(item, shard_id) != url), config]
+        if has_shard(config, shard_id):
+            url = get_url(config, shard_id)
+            earlier_configs = [*(item for item in earlier_configs if get_url(item, shard_id) != url), config]
             source = create_source(*shard_id, config.sources[shard_id.source], node.storage.pipeline_id)
             UrlFiles(config.local_directory, node.storage.pipeline_id, shard_id).write_configured_url(source)
 
     watcher.handle_change = remember_config
     remember_config(watcher.config)
 
-    def create_hello() -> CaptureReport | None:
-        """A new coordinator would otherwise read the header of every segment since the last version."""
-        report = last_report
-        return report and replace(report, segments=dict(recent_segments))
-
     async def handle_message(connection: Connection, message: Message, payload: bytes) -> Message | None:
         if isinstance(message, ReadHead):
             return await heads.read_head()
         return await lookups.handle_message(connection, message, payload)
 
-    link = CoordinatorLink(node, handle_message, create_hello)
-
-    def send_report(report: CaptureReport) -> None:
-        nonlocal last_report
-        last_report = report
-        loop.call_soon_threadsafe(recent_segments.extend, report.segments.items())
-        loop.call_soon_threadsafe(link.notify, report)
-
-    def request_views(request: ReadViews) -> ViewsRead:
-        return asyncio.run_coroutine_threadsafe(link.request(request, ViewsRead), loop).result()
+    coordinator = CoordinatorClient(node, shard_id, handle_message)
+    link = coordinator.link
 
     async def hand_over_if_partitioned(lease: Lease) -> None:
         # If the standby is partitioned from the coordinator too, each captures for this long in turn.
-        await asyncio.sleep(_HANDOVER_TIMEOUT)
+        await asyncio.sleep(HANDOVER_TIMEOUT)
         while not (node.config.metadata and link.is_partitioned):
             await asyncio.sleep(0.5)
         _logger.warning("handing over, because this process cannot reach the coordinator")
@@ -552,40 +83,35 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
 
     def measure_delay() -> float:
         """A slow route to the source delays capture as a slow host does."""
-        config = watcher.config if _has_shard(watcher.config, shard_id) else node.config
+        config = watcher.config if has_shard(watcher.config, shard_id) else node.config
         source = create_source(*shard_id, config.sources[shard_id.source], node.storage.pipeline_id)
         return max(measure_source_delay(source), node.measure_delay())
 
     def capture_while_elected() -> None:
-        nonlocal last_report
         while True:
+            losses = asyncio.run_coroutine_threadsafe(coordinator.wait_for_losses(), loop)
             lease = Lease(
                 node.storage.metadata,
                 f"leases/{shard_id.key}",
                 time_scale=node.config.polling_scale,
                 store=node.storage.objects,
                 measure_delay=measure_delay,
+                has_exited=coordinator.is_holder_lost,
                 check_pipeline=PipelineGuard(node.storage).check_pipeline,
             )
+            losses.cancel()
+            heartbeats = asyncio.run_coroutine_threadsafe(coordinator.send_heartbeats(), loop)
             handover = asyncio.run_coroutine_threadsafe(hand_over_if_partitioned(lease), loop)
             try:
                 with use_capture_budget(node.storage.pipeline_id, *shard_id):
-                    return _ActiveCapture(
-                        node,
-                        watcher,
-                        shard_id,
-                        lease,
-                        send_report,
-                        totals,
-                        lookups,
-                        heads,
-                        request_views,
-                        earlier_configs,
+                    return ActiveCapture(
+                        node, watcher, shard_id, lease, coordinator, totals, lookups, heads, earlier_configs
                     ).run()
             except (FencedError, TransientError) as error:
                 _logger.warning("waiting as a standby: %s", error)
             finally:
-                last_report = None
+                coordinator.forget_reports()
+                heartbeats.cancel()
                 handover.cancel()
                 lease.abandon()
             time.sleep(HANDOVER_DELAY)

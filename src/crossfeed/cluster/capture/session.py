@@ -88,6 +88,7 @@ class CaptureSession:
 
     `report_progress` is called by one thread at a time, with a Unix time such that the durable checkpoint
     includes every commit made before it. That comes from probes of the log's head, not the source's clock.
+    `register_record` replaces `record.write` for the record of a batch.
 
     Attributes:
         changed_at: By table name, the monotonic time at which the log last had a change to it.
@@ -109,6 +110,7 @@ class CaptureSession:
         report_progress: Callable[[float], None],
         get_time: Callable[[], float] = time.time,
         database_id: str = "",
+        register_record: Callable[[CaptureRecord], None] | None = None,
     ) -> None:
         self.tables = tables
         self.requests = requests
@@ -129,6 +131,7 @@ class CaptureSession:
         self._shard_id = ShardId(source.context.source_name, source.context.shard)
         self._store = MeteredObjectStore(store, totals.meter)
         self._record = record
+        self._register_record = register_record or record.write
         self._copier = RecordCopier(self._store, self._shard_id.key)
         self.previous_url_digests = record.value.previous_url_digests
         self._repair_counter = RepairCounter(self._shard_id, get_time)
@@ -254,6 +257,7 @@ class CaptureSession:
         started_at = time.monotonic()
         if batch.state_update:
             record = replace(record, state=self._store_state(record.state, batch.state_update))
+        self._limit_complete_time()
         has_changed, record = record != self._record.value, replace(record, complete_at=self._complete_at)
         if segment_name:
             position = batch.checkpoint.position if batch.checkpoint else None
@@ -265,7 +269,7 @@ class CaptureSession:
             self._copier.write_copy(record.writer, record)
         if batch.checkpoint:
             if has_changed:
-                self._record.write(record)
+                self._register_record(record)
             self.source_session.acknowledge(batch.checkpoint)
             if not self._has_checkpoint:
                 self._has_checkpoint = True
@@ -278,9 +282,13 @@ class CaptureSession:
         """A pause between the two reads of a clock can only make the result earlier."""
         return self._get_time() - (time.monotonic() - monotonic_time)
 
+    def _limit_complete_time(self) -> None:
+        """The coordinator's clock may have been set back since the probe."""
+        self._complete_at = min(self._complete_at, self._convert_to_coordinator_time(self._reached_probe_at))
+
     def _send_report(self) -> None:
         self._reported_at = time.monotonic()
-        self._complete_at = min(self._complete_at, self._convert_to_coordinator_time(self._reached_probe_at))
+        self._limit_complete_time()
         self._report_progress(self._complete_at)
 
     def _store_state(self, stream: Stream, update: StateUpdate) -> Stream:
