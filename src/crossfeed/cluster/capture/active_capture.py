@@ -252,7 +252,7 @@ class ActiveCapture:
             while True:
                 self._lease.check()
                 session.previous_url_digests = frozenset(self._previous_logs.list_previous_urls(self._source))
-                session.capture_batch(self._config.get_segment_interval(), views)
+                session.capture_batch(self._config.cluster.version_interval_seconds, views)
                 if probe := session.last_probe:  # The batch shows that the probed server has this log.
                     self._heads.add_observation(probe[0], HeadRead(*probe[1]))
                 self._reset_backoff_if_repaired()
@@ -313,7 +313,7 @@ class ActiveCapture:
             self._report_progress,
             self._node.clock.get_time,
             database_id,
-            self._register_record if self._node.config.metadata else None,
+            self._register_record if self._node.config.metadata or self._config.polling_scale > 1 else None,
         )
         self._lookups.session, self._state_unreadable_since = session, None
         try:
@@ -387,7 +387,7 @@ class ActiveCapture:
 
     def _report_progress(self, complete_at: float) -> None:
         self._complete_at, self._last_success_at = complete_at, time.monotonic()
-        max_lag = _MAX_HEALTHY_LAG + self._config.get_segment_interval()
+        max_lag = _MAX_HEALTHY_LAG + self._config.cluster.version_interval_seconds
         self._lease.report_progress(is_behind=self._node.clock.get_time() - complete_at > max_lag)
         with self._report_lock:
             if self._is_reported:
@@ -446,7 +446,7 @@ class ActiveCapture:
         while not self._has_stopped.wait(_WAIT_POLL_INTERVAL):
             session = self._lookups.session
             silent_seconds = time.monotonic() - self._last_success_at
-            if session and silent_seconds > _MAX_HEALTHY_LAG + self._config.get_segment_interval():
+            if session and silent_seconds > _MAX_HEALTHY_LAG + self._config.cluster.version_interval_seconds:
                 self._lease.report_progress(is_behind=True)  # A standby may have a route to the source.
             error = session.background_error if session else None
             if isinstance(error, TransientError) and not self._errors.message:
