@@ -36,9 +36,10 @@ from crossfeed.testbed.servers.process import GuardedProcess
 
 _ENTRY_POINT = [sys.executable, str(Path(__file__).with_name("control_plane_nodes.py"))]
 _REQUEST_PATTERN = re.compile(r'^grpc_server_started_total\{grpc_method="(Range|Txn|Watch)".*\} (\S+)', re.M)
-_SHARDS_PER_PROCESS = 40
+_SHARDS_PER_PROCESS = 21
 _SAMPLE_INTERVAL = 0.11
-_START_TIMEOUT, _WARM_UP_SECONDS = 120, 8
+_CATCH_UP_TIMEOUT = 120
+_KILL_INTERVAL = 5
 
 
 class Cluster:
@@ -54,11 +55,11 @@ class Cluster:
         etcd = stack.enter_context(EtcdCluster(directory / "etcd"))
         self._metrics_url = etcd.urls[0].replace("etcd", "http", 1) + "/metrics"
         self.processes = {"etcd": [psutil.Process(etcd.members[0].pid)]}
-        urls = [f"postgresql://127.0.0.1/shard{shard}" for shard in range(shard_count)]
+        urls = [f"mysql://unused@127.0.0.1/shard{shard}" for shard in range(shard_count)]
         self.config_text = (
             f'storage = {{ url = "{object_directory}/objects", local_directory = "local" }}\n'
             f"metadata.urls = {etcd.urls}\n"
-            f'sources.erp = {{ type = "postgres", urls = {urls} }}\n'
+            f'sources.erp = {{ type = "mysql", urls = {urls} }}\n'
             'views.orders.sql = "SELECT id, value FROM erp.orders"\n'
             "gateway.process_count = 1\n"
         )
@@ -110,14 +111,15 @@ def sample_view(connection: psycopg.Connection[Any]) -> tuple[int, np.ndarray]:
     return rows[0][0], sampled_at - offsets / 1e6
 
 
-def connect_when_fresh(url: str) -> psycopg.Connection[Any]:
-    deadline = time.monotonic() + _START_TIMEOUT
-    while time.monotonic() < deadline:
+def wait_until_current(url: str) -> None:
+    """Return once every shard's position has passed the time of the call."""
+    started_at = time.time()
+    while (elapsed := time.time() - started_at) < _CATCH_UP_TIMEOUT:
         with suppress(psycopg.Error), psycopg.connect(url, autocommit=True) as connection:
-            if sample_view(connection)[1].max() < 10:
-                return psycopg.connect(url, autocommit=True)
+            if sample_view(connection)[1].max() < elapsed:
+                return
         time.sleep(0.5)
-    raise TimeoutError(f"the view was not fresh within {_START_TIMEOUT} s")
+    raise TimeoutError(f"the view has not caught up within {_CATCH_UP_TIMEOUT} s")
 
 
 def run_benchmark(
@@ -125,12 +127,14 @@ def run_benchmark(
     workers: int = 4,
     query_nodes: int = 0,
     seconds: float = 20,
+    warm_up_seconds: float = 10,
     standbys: Annotated[
         bool, typer.Option(help="Run a standby for each capture and the coordinator.")
     ] = False,
     kill: Annotated[
-        str, typer.Option(help="Kill the first `capture` process or `coordinator` after 5 s. Needs standbys.")
-    ] = "",
+        list[str] | None,
+        typer.Option(help="Kill a `capture` process or the `coordinator`, each after 5 s. Needs standbys."),
+    ] = None,
     object_directory: Annotated[Path, typer.Option(help="Holds the objects.")] = Path("/dev/shm"),
 ) -> None:
     with ExitStack() as stack:
@@ -143,19 +147,21 @@ def run_benchmark(
             cluster.start_node(role)
         gateway = cluster.start_node("gateway")
         cluster.start_captures("capture")
-        connection = stack.enter_context(connect_when_fresh(gateway.url))
+        wait_until_current(gateway.url)
+        connection = stack.enter_context(psycopg.connect(gateway.url, autocommit=True))
         if standbys:
             cluster.start_node("coordinator", "--workers", str(workers))
             cluster.start_captures("standby")
-        time.sleep(_WARM_UP_SECONDS * (1 + standbys))
+        time.sleep(warm_up_seconds)
+        kill_times = [(_KILL_INTERVAL * number, role) for number, role in enumerate(kill or [], start=1)]
         first_totals, started_at, samples = cluster.read_totals(), time.monotonic(), []
-        while (elapsed := time.monotonic() - started_at) < seconds:
-            if kill and elapsed > 5:
-                cluster.processes[kill][0].kill()
-                kill = ""
+        while (elapsed := time.monotonic() - started_at) < seconds or kill_times:
+            if kill_times and elapsed > kill_times[0][0]:
+                cluster.processes[kill_times.pop(0)[1]][0].kill()
             samples.append(sample_view(connection))
             time.sleep(_SAMPLE_INTERVAL)
         result = {name: total / elapsed for name, total in (cluster.read_totals() - first_totals).items()}
+        wait_until_current(gateway.url)
     ages = np.concatenate([item for _, item in samples])
     result["versions_per_second"] = (samples[-1][0] - samples[0][0]) / elapsed
     result |= {f"lag_p{rank}": float(np.percentile(ages, rank)) for rank in (50, 99, 100)}

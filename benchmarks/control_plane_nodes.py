@@ -1,4 +1,4 @@
-"""The processes of `control_plane.py`: the `crossfeed` command, with a generated log in place of PostgreSQL.
+"""The processes of `control_plane.py`: the `crossfeed` command, with a generated log in place of MySQL.
 
 `captures CONFIG SHARD...` runs the captures of many shards in one process. Each has its own connection to the
 coordinator, its own lease and its own threads. Every process counts its requests to the object store.
@@ -136,7 +136,7 @@ async def run_captures(config_path: Path, shards: Sequence[int]) -> None:
 
 
 if __name__ == "__main__":
-    registry._CONNECTOR_CLASSES["postgres"] = "__main__:GeneratedSource"
+    registry._CONNECTOR_CLASSES["mysql"] = "__main__:GeneratedSource"
     count_object_requests()
     if sys.argv[1] == "captures":
         asyncio.run(run_captures(Path(sys.argv[2]), list(map(int, sys.argv[3:]))))

@@ -261,11 +261,12 @@ class ActiveCapture:
                     self._requested_locations = frozenset()
                     return  # `verify_identity` answers the request.
                 if views is not self._views:
-                    views = self._views
+                    catalog, views = views.catalog, self._views
                     if self._follow_config(views):
                         return
                     runnable = self._list_runnable_requests(views)
-                    if self._get_tables(views) != tables or not set(runnable) <= set(session.requests):
+                    has_other_tables = views.catalog != catalog and self._get_tables(views) != tables
+                    if has_other_tables or not set(runnable) <= set(session.requests):
                         return
 
     def _reset_backoff_if_repaired(self) -> None:
