@@ -23,8 +23,6 @@ SECRET_VARIABLE = "CROSSFEED_CLUSTER_SECRET"
 METADATA_FILE_NAME = "metadata.sqlite3"
 DEFAULT_STEP_MEMORY_BYTES = 256 << 20
 _DEFAULT_VERSION_INTERVAL = 0.2
-_TARGET_SEGMENT_CHANGE_COUNT = 500
-_MIN_SEGMENT_FACTOR, _MAX_SEGMENT_FACTOR = 0.6, 1.25
 _MIN_SECRET_LENGTH, _MIN_DISTINCT_CHARACTER_COUNT = 16, 5
 
 SourceName = Annotated[str, StringConstraints(pattern=r"^[A-Za-z_][A-Za-z0-9_-]{0,62}$")]
@@ -276,20 +274,8 @@ class Config(Section):
 
     @property
     def polling_scale(self) -> float:
-        """Lengthens the intervals of captures' polls and leases, which bounds their total request rate."""
+        """Lengthens the intervals of captures' own requests to the metadata store, to bound their total."""
         return max(1.0, sum(len(source.urls) for source in self.sources.values()) / 40)
-
-    def get_segment_interval(self, changes_per_second: float = 0.0) -> float:
-        """Return the duration of a capture's batch, for a shard with `changes_per_second`.
-
-        Many shards lengthen it, which bounds their total write rate. Busy ones get a larger share of that.
-        """
-        interval = self.cluster.version_interval_seconds
-        scaled = min(interval, _DEFAULT_VERSION_INTERVAL) * self.polling_scale
-        if scaled <= interval:
-            return interval
-        fill_seconds = _TARGET_SEGMENT_CHANGE_COUNT / max(changes_per_second, 1.0)
-        return max(interval, _MIN_SEGMENT_FACTOR * scaled, min(fill_seconds, _MAX_SEGMENT_FACTOR * scaled))
 
     @property
     def standby_count(self) -> int:
