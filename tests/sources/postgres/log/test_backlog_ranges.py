@@ -21,9 +21,8 @@ def range_starts(monkeypatch):
     """Make the ranges small, and return the list of those that have been decoded."""
 
     def record_range(copy, start_lsn, *arguments):
-        parts = read_range(copy, start_lsn, *arguments)
+        yield from read_range(copy, start_lsn, *arguments)
         starts.append(start_lsn)
-        return parts
 
     starts, read_range = [], slot_copy.SlotCopy.read_range
     monkeypatch.setattr(slot_copy.SlotCopy, "read_range", record_range)
@@ -71,10 +70,30 @@ def test_server_decodes_a_bounded_number_of_ranges_ahead_of_the_caller(orders, r
         reader = replica.session._log._reader
         replica.read_until(lambda: reader._head_lsn - reader._lsn > 10 * RANGE_SIZE)
         buffered_count = reader._copy_count + polling_reader._BUFFERED_RANGE_COUNT
-        wait_until(lambda: sum(result.done() for result in list(reader._results)) == buffered_count)
+        wait_until(lambda: sum(item.result.done() for item in list(reader._unread_ranges)) == buffered_count)
         wait_until(lambda: orders.fetch_value(COPY_COUNT) == 1)
-        assert len(reader._results) == buffered_count
+        assert len(reader._unread_ranges) == buffered_count
         orders.assert_replicated(replica)
+
+
+def test_range_with_more_changes_than_expected_waits_for_the_caller(orders, monkeypatch, caplog):
+    """Together, the results exceed the limit of one call."""
+    caplog.set_level(logging.INFO)
+    monkeypatch.setattr(polling_reader, "_TARGET_RESULT_BYTES", 1000)
+    monkeypatch.setattr(polling_reader, "MAX_MESSAGE_COUNT", 150)
+    monkeypatch.setattr(slot_copy, "_MAX_CALL_BYTES", 20_000)
+    with replicate_by_polling(orders) as replica:
+        start_polling(orders, replica)
+        reader = replica.session._log._reader
+        for _ in range(30):
+            orders.execute("UPDATE orders SET amount = amount + 1")
+        head_lsn = replica.session.fetch_head()[1]
+        replica.read_until(lambda: reader._head_lsn >= head_lsn)
+        wait_until(lambda: any(item.parts for item in list(reader._unread_ranges)))
+        assert all(len(item.parts) <= 1 for item in list(reader._unread_ranges))
+        orders.assert_replicated(replica)
+        assert replica.session._log._reader is reader
+    assert "polling failed" not in caplog.text
 
 
 def test_slow_range_of_a_backlog_is_no_reason_to_stream(orders, range_starts, monkeypatch, caplog):

@@ -33,9 +33,11 @@ from crossfeed.sources.postgres.log.pgoutput import BEGIN, LogPart, Messages, ge
 from crossfeed.sources.postgres.log.projection import Projection
 from crossfeed.sources.postgres.log.replication import MAX_BATCH_BYTES
 from crossfeed.sources.postgres.log.slot import check_slot
-from crossfeed.sources.postgres.log.slot_copy import SlotCopy, advance_slot
+from crossfeed.sources.postgres.log.slot_copy import MAX_MESSAGE_COUNT, SlotCopy, advance_slot
 
-MIN_RANGE_SIZE, _FIRST_RANGE_SIZE, _MAX_RANGE_SIZE = 16 << 20, 64 << 20, 1 << 30
+MIN_RANGE_SIZE, _FIRST_RANGE_SIZE = 16 << 20, 64 << 20
+_MAX_SECOND_RANGE_SIZE, _MAX_RANGE_SIZE = 1 << 30, 4 << 30
+_MIN_CALL_MESSAGE_COUNT = 1000
 _TARGET_RESULT_BYTES = 64 << 20
 _TARGET_CALL_SECONDS = 10.0
 _MAX_CALL_SECONDS, _MAX_CURRENT_CALL_SECONDS = 20.0, 5.0
@@ -54,7 +56,8 @@ _SNAPSHOT_PRIVILEGE_QUERY = "SELECT has_function_privilege(to_regproc('pg_log_st
 
 class _Range(NamedTuple):
     copy: SlotCopy
-    result: futures.Future[list[LogPart]]
+    parts: deque[LogPart]
+    result: futures.Future[None]
 
 
 class PollingReader:
@@ -79,10 +82,10 @@ class PollingReader:
         self._executor = futures.ThreadPoolExecutor(copy_count + 2, "postgres-poll")
         self._is_closed = threading.Event()
         self._has_changed = threading.Event()  # Wakes the dispatcher.
-        self._results: deque[futures.Future[list[LogPart]]] = deque()
-        self._has_results = threading.Event()
+        self._unread_ranges: deque[_Range] = deque()
+        self._has_parts = threading.Event()  # Wakes the caller.
         self._parts: Iterator[LogPart] = iter(())
-        self._range_size = _FIRST_RANGE_SIZE
+        self._range_size, self._call_message_count = _FIRST_RANGE_SIZE, MAX_MESSAGE_COUNT
         self._head_read_at = 0.0
         self._durable_lsn = self._current_advance_count = 0
         with pool.acquire_reserved() as connection:
@@ -109,21 +112,16 @@ class PollingReader:
         if self._advancer.done():
             self._advancer.result()
         self._update_head()
-        self._has_results.clear()
-        if not self._results:
-            if self._dispatcher.done():
+        self._has_parts.clear()
+        if not self._take_result():
+            if not self._unread_ranges and self._dispatcher.done():
                 self._dispatcher.result()
-            self._has_results.wait(min(duration, _MIN_POLL_INTERVAL))
-            if not self._results:
-                return LogPart(Messages.from_bytes(), self._lsn)
-        if not futures.wait([self._results[0]], min(duration, _REQUEST_INTERVAL)).done:
-            return None
-        results = self._results[0].result()
-        self._results.popleft()
-        self._has_changed.set()
-        self._lsn = max([self._lsn, *(result.lsn or 0 for result in results)])
-        self._parts = (part for result in results for part in _split_part(result))
-        return next(self._parts, None)
+            self._has_parts.wait(
+                min(duration, _REQUEST_INTERVAL if self._unread_ranges else _MIN_POLL_INTERVAL)
+            )
+            if not self._take_result():
+                return None if self._unread_ranges else LogPart(Messages.from_bytes(), self._lsn)
+        return next(self._parts)
 
     def acknowledge(self, lsn: int) -> None:
         self._durable_lsn = lsn
@@ -136,6 +134,22 @@ class PollingReader:
         """Close the copies, and wait until the pipeline's slot is not being advanced."""
         self.close()
         futures.wait([self._advancer])
+
+    def _take_result(self) -> bool:
+        """Set `_parts` to the next call's result, if that has arrived. Raise the error of the next range."""
+        while self._unread_ranges:
+            item = self._unread_ranges[0]
+            is_done = item.result.done()  # Read before `parts`, which is complete by then.
+            if item.parts:
+                part = item.parts.popleft()
+                self._lsn, self._parts = max(self._lsn, part.lsn or 0), _split_part(part)
+                return True
+            if not is_done:
+                break
+            item.result.result()
+            self._unread_ranges.popleft()
+            self._has_changed.set()
+        return False
 
     def _update_head(self) -> None:
         """A call may take a minute, so this is also what notices a silent server."""
@@ -156,7 +170,7 @@ class PollingReader:
                 finished = [item for item in ranges if item.result.done()]
                 if any(item.result.exception() for item in finished):
                     return
-                ranges = [item for item in ranges if item not in finished]
+                ranges = [item for item in ranges if not any(item is other for other in finished)]
                 for item in finished:
                     if item.copy is not copy:
                         item.copy.connection.close()
@@ -167,12 +181,13 @@ class PollingReader:
                     if not copy.has_reached_range.is_set():
                         continue
                     copy = self._create_copy(copy)
-                arguments = (copy, self._requested_lsn, size, self._build_projection())
-                ranges.append(_Range(copy, result := self._executor.submit(self._read_range, *arguments)))
-                result.add_done_callback(lambda _: self._has_changed.set())
+                parts = deque[LogPart]()
+                arguments = (copy, self._requested_lsn, size, self._build_projection(), parts)
+                ranges.append(_Range(copy, parts, self._executor.submit(self._read_range, *arguments)))
+                self._unread_ranges.append(ranges[-1])
+                for event in (self._has_changed, self._has_parts):
+                    ranges[-1].result.add_done_callback(lambda _, event=event: event.set())  # type: ignore[misc]
                 self._requested_lsn += size
-                self._results.append(result)
-                self._has_results.set()
         finally:
             self._executor.shutdown(wait=False)
             if not any(item.copy is copy for item in ranges):
@@ -184,11 +199,12 @@ class PollingReader:
         """Return 0 unless a range should start. The end of a backlog is divided among the copies."""
         if (
             running_count >= self._copy_count
-            or len(self._results) >= self._copy_count + _BUFFERED_RANGE_COUNT
+            or len(self._unread_ranges) >= self._copy_count + _BUFFERED_RANGE_COUNT
         ):
             return 0
         backlog = max(self._head_lsn - self._requested_lsn, 0)
-        size = min(backlog, self._range_size, max(backlog // self._copy_count, 2 * _FIRST_RANGE_SIZE))
+        min_share = max(self._range_size // 2, 2 * _FIRST_RANGE_SIZE)  # Every range also reads earlier WAL.
+        size = min(backlog, self._range_size, max(backlog // self._copy_count, min_share))
         return 0 if running_count and size < min(self._range_size, _FIRST_RANGE_SIZE) else size
 
     def _create_copy(self, original: SlotCopy | None) -> SlotCopy:
@@ -202,24 +218,43 @@ class PollingReader:
                 raise
         return copy
 
-    def _read_range(self, copy: SlotCopy, start_lsn: int, size: int, projection: Projection) -> list[LogPart]:
-        started_at = time.monotonic()
+    def _read_range(
+        self, copy: SlotCopy, start_lsn: int, size: int, projection: Projection, parts: deque[LogPart]
+    ) -> None:
+        """Append to `parts`. A range with more changes than expected waits for the caller between calls."""
+        seconds, byte_count, message_count = 0.0, 0, 0
         with record_span("decode range", f"{start_lsn}+{size}"), translate_errors(self._pool.context):
+            started_at = time.monotonic()
             if self._can_log_snapshot and size > 1 << 20 and start_lsn + size >= self._head_lsn:
                 copy.connection.query("SELECT pg_log_standby_snapshot()")  # A later restart point.
-            parts = copy.read_range(start_lsn, start_lsn + size, projection)
-            self._call_seconds = seconds = time.monotonic() - started_at
-            max_seconds = _MAX_CURRENT_CALL_SECONDS if size < MIN_RANGE_SIZE else _MAX_CALL_SECONDS
-            is_slow = (
-                seconds > max_seconds and start_lsn - copy.fetch_restart_lsn() > _MAX_REREAD_RATIO * size
-            )
-            self.slow_call_seconds = seconds if is_slow else 0.0
-            copy.wait_for_standbys()
-        if size >= MIN_RANGE_SIZE:
-            byte_count = 1 + sum(int(part.messages.ends[-1]) for part in parts if len(part.messages))
-            factor = min(_TARGET_RESULT_BYTES / byte_count, _TARGET_CALL_SECONDS / seconds)
-            self._range_size = min(max(int(size * factor), MIN_RANGE_SIZE), _MAX_RANGE_SIZE)
-        return parts
+            for part in copy.read_range(start_lsn, start_lsn + size, projection, self._call_message_count):
+                seconds += time.monotonic() - started_at
+                byte_count, message_count = (
+                    byte_count + _count_bytes(part),
+                    message_count + len(part.messages),
+                )
+                self._record_duration(copy, start_lsn, size, seconds)
+                copy.wait_for_standbys()
+                parts.append(part)
+                self._has_parts.set()
+                while (
+                    copy.lsn < start_lsn + size
+                    and sum(map(_count_bytes, parts.copy())) > _TARGET_RESULT_BYTES
+                ):
+                    copy.connection.check_deadline(float("inf"))
+                    time.sleep(_REQUEST_INTERVAL)
+                started_at = time.monotonic()
+        if size >= MIN_RANGE_SIZE and seconds:
+            factor = min(_TARGET_RESULT_BYTES / (1 + byte_count), _TARGET_CALL_SECONDS / seconds)
+            max_size = min(max(2 * size, _MAX_SECOND_RANGE_SIZE), _MAX_RANGE_SIZE)
+            self._range_size = min(max(int(size * factor), MIN_RANGE_SIZE), max_size)
+            count = 2 * _TARGET_RESULT_BYTES * (1 + message_count) // (1 + byte_count)
+            self._call_message_count = min(max(count, _MIN_CALL_MESSAGE_COUNT), MAX_MESSAGE_COUNT)
+
+    def _record_duration(self, copy: SlotCopy, start_lsn: int, size: int, seconds: float) -> None:
+        max_seconds = _MAX_CURRENT_CALL_SECONDS if size < MIN_RANGE_SIZE else _MAX_CALL_SECONDS
+        is_slow = seconds > max_seconds and start_lsn - copy.fetch_restart_lsn() > _MAX_REREAD_RATIO * size
+        self._call_seconds, self.slow_call_seconds = seconds, seconds if is_slow else 0.0
 
     def _advance_slot_periodically(self) -> None:
         name = get_object_name(self._pool.context)
@@ -229,6 +264,10 @@ class PollingReader:
                 check_slot(connection, self._lsn)
                 advance_slot(connection, name, self._durable_lsn, LONG_TIMEOUT_SECONDS)
             self._current_advance_count = advance_count
+
+
+def _count_bytes(part: LogPart) -> int:
+    return int(part.messages.ends[-1]) if len(part.messages) else 0
 
 
 def _split_part(part: LogPart) -> Iterator[LogPart]:

@@ -11,6 +11,7 @@ is never used after one.
 import secrets
 import threading
 import time
+from collections.abc import Iterator
 
 from crossfeed.model.errors import TransientError
 from crossfeed.model.spans import record_wait
@@ -21,8 +22,8 @@ from crossfeed.sources.postgres.client.transactions import format_lsn, parse_lsn
 from crossfeed.sources.postgres.log.pgoutput import STREAM_START, LogPart, Messages
 from crossfeed.sources.postgres.log.projection import Projection
 
-_MAX_MESSAGE_COUNT = 1_000_000
-_MAX_RANGE_BYTES = 256 << 20
+MAX_MESSAGE_COUNT = 1_000_000
+_MAX_CALL_BYTES = 256 << 20
 _CALL_TIMEOUT_SECONDS = 30
 _ROW_HEADER_SIZE = 6
 # The last two settings end the process, and so release the copy's WAL, if capture is paused or cut off.
@@ -85,15 +86,19 @@ class SlotCopy:
             raise
         self.lsn = parse_lsn(lsn)
 
-    def read_range(self, start_lsn: int, end_lsn: int, projection: Projection) -> list[LogPart]:
-        """Return the transactions that commit from `start_lsn` to before `end_lsn`, and possibly one more."""
+    def read_range(
+        self, start_lsn: int, end_lsn: int, projection: Projection, message_count: int = MAX_MESSAGE_COUNT
+    ) -> Iterator[LogPart]:
+        """Yield the transactions that commit from `start_lsn` to before `end_lsn`, and possibly one more.
+
+        Each part is the result of one call, which ends with the transaction that exceeds `message_count`.
+        """
         if self.lsn < start_lsn:
             with record_wait("advance"):
                 advance_slot(self.connection, self._name, start_lsn, 2 * _CALL_TIMEOUT_SECONDS)
         self.has_reached_range.set()
-        parts, byte_limit = [], _MAX_RANGE_BYTES
         while self.lsn < end_lsn:
-            messages = self._fetch_messages(end_lsn, projection, byte_limit)
+            messages = self._fetch_messages(end_lsn, projection, message_count)
             if not all(projection.covers_relation(relation) for _, relation in messages.read_relations()):
                 raise UnpollableRangeError("the columns of a table have moved", end_lsn)
             previous_lsn, self.lsn = (
@@ -102,9 +107,7 @@ class SlotCopy:
             )
             if self.lsn <= previous_lsn:
                 raise UnpollableRangeError("a call made no progress", end_lsn)
-            parts.append(LogPart(messages, self.lsn))
-            byte_limit -= int(messages.ends[-1]) if len(messages) else 0
-        return parts
+            yield LogPart(messages, self.lsn)
 
     def fetch_restart_lsn(self) -> int:
         """Return where the next call would begin to read the WAL."""
@@ -117,12 +120,12 @@ class SlotCopy:
                 self.connection.check_deadline(float("inf"))
                 time.sleep(0.05)
 
-    def _fetch_messages(self, end_lsn: int, projection: Projection, byte_limit: int) -> Messages:
+    def _fetch_messages(self, end_lsn: int, projection: Projection, message_count: int) -> Messages:
         statement = _COPY_STATEMENT.format(
             message=projection.format_sql(),
             name=self._name,
             end=format_lsn(end_lsn),
-            count=_MAX_MESSAGE_COUNT,
+            count=message_count,
             publication=self._publication,
         )
         deadline = time.monotonic() + 2 * _CALL_TIMEOUT_SECONDS
@@ -133,7 +136,7 @@ class SlotCopy:
             stream.receive()
             if STREAM_START in _parse_rows(stream, checked_count).kinds:
                 raise UnpollableRangeError("the log has a large transaction", end_lsn)
-            if stream.byte_count > byte_limit:
+            if stream.byte_count > _MAX_CALL_BYTES:
                 raise UnpollableRangeError("the log has large values", end_lsn)
             if stream.has_ended:
                 return _parse_rows(stream, 0)

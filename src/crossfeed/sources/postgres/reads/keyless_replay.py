@@ -91,7 +91,7 @@ class KeylessReplay(SnapshotReplay):
                 time.sleep(_FLUSH_POLL_INTERVAL_SECONDS)
         while (lsn := copy.lsn) < end_lsn:
             with translate_errors(self._pool.context):
-                parts = copy.read_range(lsn, min(lsn + _RANGE_SIZE, end_lsn), Projection((), set(), 0))
+                parts = list(copy.read_range(lsn, min(lsn + _RANGE_SIZE, end_lsn), Projection((), set(), 0)))
             yield from (part.messages for part in parts if len(part.messages))
 
     def _print_values(self, values: pa.Array, type_oid: int) -> pa.Array:
