@@ -39,6 +39,7 @@ class Role(StrEnum):
     GATEWAY = "gateway"
     EXPORTER = "exporter"
     QUERY = "query"
+    VERIFIER = "verifier"
 
 
 def run_pipeline(
@@ -230,6 +231,10 @@ def _load_role(
             from crossfeed.export.role import run_exporter
 
             return lambda node: run_exporter(node, watcher)
+        case Role.VERIFIER:
+            from crossfeed.verification.role import run_verifier
+
+            return lambda node: run_verifier(node, watcher)
         case Role.GATEWAY:
             from crossfeed.serving.processes.fork_server import ForkServer
             from crossfeed.serving.role import run_gateway

@@ -11,7 +11,7 @@ from crossfeed.config.definitions import list_secret_fields
 from crossfeed.config.pipeline import Config
 
 USERS_PREFIX = "gateway.users."
-_RESTART_SECTIONS = ("storage", "metadata", "cluster", "gateway", "monitoring")
+_RESTART_SECTIONS = ("storage", "metadata", "cluster", "gateway", "monitoring", "verification")
 
 
 def needs_restart(key: str) -> bool:
@@ -60,8 +60,10 @@ def is_used_by_role(key: str, role: str, source_name: str = "", shard: int = 0) 
         return True
     if key.startswith("gateway."):
         return role == "gateway" or (role == "query" and not key.startswith(USERS_PREFIX))
+    if key.startswith("verification."):
+        return role in ("coordinator", "verifier")
     if key.startswith("sources."):
         is_own_shard = ".urls[" not in key or key.endswith(f"[{shard}]")
         is_own_source = role == "capture" and key.startswith(f"sources.{source_name}.")
-        return role == "coordinator" or (is_own_source and is_own_shard)
+        return role in ("coordinator", "verifier") or (is_own_source and is_own_shard)
     return role == "exporter" or not key.startswith("views.")

@@ -49,6 +49,7 @@ class _StatusCollector(Collector):
             yield from self._collect_egress()
             yield from self._collect_mirrors()
             yield from self._collect_exports()
+            yield from self._collect_verification()
             counts = Counter(node.role for node in status.nodes)
             roles = (*_ROLES, "exporter") if status.exports else _ROLES
             yield _build_metric("nodes", "Connected nodes.", ["role"], [([r], counts[r]) for r in roles])
@@ -117,6 +118,21 @@ class _StatusCollector(Collector):
             "1 if an error has stopped the export.",
             ["view"],
             [([item.view_name], item.error is not None) for item in self._status.exports],
+        )
+
+    def _collect_verification(self) -> Iterator[Metric]:
+        tables = [([item.view_name, item.table or ""], item) for item in self._status.verification]
+        yield _build_metric(
+            "verified_timestamp_seconds",
+            "When a scheduled comparison last found no difference, or 0.",
+            ["view", "table"],
+            [(labels, item.verified_at or 0) for labels, item in tables],
+        )
+        yield _build_metric(
+            "verification_differs",
+            "1 if the last scheduled comparison found a difference.",
+            ["view", "table"],
+            [(labels, item.difference is not None) for labels, item in tables],
         )
 
     def _collect_mirrors(self) -> Iterator[Metric]:

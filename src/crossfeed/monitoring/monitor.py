@@ -23,8 +23,10 @@ from crossfeed.monitoring.sampler import StatusSampler, describe_exports, list_n
 from crossfeed.storage.definition_records import read_request_state
 from crossfeed.storage.export_record import ExportRecord, read_export_records
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore
+from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import ViewDefinition, read_catalog
+from crossfeed.storage.verification_record import VERIFICATION_KEY, VerificationRecord
 
 SAMPLE_INTERVAL = 1.0
 _HISTORY_LENGTH = 900
@@ -72,6 +74,7 @@ class Monitor:
         self._storage = storage
         self._get_fenced_metadata: Callable[[], MetadataStore | None] = lambda: None
         self._export_records: dict[str, ExportRecord] = {}
+        self._verification = VerificationRecord()
         self._sampler = StatusSampler()
         self._node_history: NodeHistory | None = None
         self._definitions_revision: int | None = None
@@ -156,6 +159,7 @@ class Monitor:
             currency=config.monitoring.currency,
             definitions_revision=self._definitions_revision,
             definitions_problem=self._definitions_problem,
+            verification=self._verification.tables,
         )
         self.history = (*self.history[1 - _HISTORY_LENGTH :], HistoryPoint.from_status(self.status))
 
@@ -171,6 +175,10 @@ class Monitor:
             self._definitions_revision = catalog.applied.revision if catalog.applied else None
             self._definitions_problem = str(problem) if problem else None
             self._export_records = read_export_records(metadata, self.config)
+            if self.config.verification and (
+                verification := read_record(metadata, VERIFICATION_KEY, VerificationRecord)
+            ):
+                self._verification = verification
             entry = metadata.get(STATUS_KEY)
             if self._node_history is None:  # The next sample continues the predecessor's.
                 if previous := decode_status(entry.value) if entry else None:

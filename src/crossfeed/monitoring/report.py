@@ -10,6 +10,7 @@ import msgspec
 from crossfeed.model.access import AccessReport
 from crossfeed.model.repairs import RepairSummary
 from crossfeed.model.status import LAGGING_THRESHOLD, MAX_LAG_SECONDS, EgressTotal, Freshness
+from crossfeed.storage.verification_record import TableVerification
 
 STATUS_KEY = "status"
 NO_COORDINATOR_MESSAGE = "no coordinator is active"
@@ -149,6 +150,7 @@ class PipelineStatus(msgspec.Struct, frozen=True):
     currency: str = "USD"
     definitions_revision: int | None = None
     definitions_problem: str | None = None
+    verification: tuple[TableVerification, ...] = ()
 
     def list_problems(self) -> list[str]:
         """Return why the views are not all served and within `MAX_LAG_SECONDS` of their sources."""

@@ -93,6 +93,7 @@ def build_tables(status: PipelineStatus) -> list[TextTable]:
         ),
         TextTable("Sources", source_headers, list(_list_source_rows(status))),
         TextTable("Last repairs", repair_headers, list(_list_repair_rows(status))),
+        TextTable("Verification", ("View", "Table", "Verified (UTC)"), list(_list_verification_rows(status))),
         TextTable("Roles", ("Role", "Connected", "Status", "Nodes lost"), list(_list_role_rows(status))),
         TextTable(
             "Events", ("Time (UTC)", "Event"), [(format_time(e.time), e.message) for e in status.events]
@@ -114,10 +115,13 @@ def _list_errors(status: PipelineStatus) -> Iterator[tuple[str, str | None]]:
         (f"view {view.name}", view.error) for view in status.views if view.error != NO_COORDINATOR_MESSAGE
     )
     yield from ((f"export of {item.view_name}", item.error) for item in status.exports)
+    yield from ((f"view {item.view_name}", item.difference) for item in status.verification)
 
 
 def _list_warnings(status: PipelineStatus) -> Iterator[tuple[str, str | None]]:
     yield "definitions", status.definitions_problem
+    for table in status.verification:
+        yield f"verification of {table.table or table.view_name}", table.error
     for item in status.sources:
         yield from ((f"source {item.source}/{item.shard}", text) for text in (item.wait, *item.warnings))
     for view in status.views:
@@ -200,6 +204,12 @@ def _list_repair_rows(status: PipelineStatus) -> Iterator[tuple[str, ...]]:
         if repair := item.last_repair:
             row_count = f"{repair.changed_row_count:,}"
             yield (f"{item.source}/{item.shard}", format_time(repair.ended_at), row_count, repair.cause)
+
+
+def _list_verification_rows(status: PipelineStatus) -> Iterator[tuple[str, ...]]:
+    for item in status.verification:
+        verified_at = format_time(item.verified_at) if item.verified_at else "never"
+        yield (item.view_name, item.table or "the view's rows", verified_at)
 
 
 def _list_egress_rows(status: PipelineStatus) -> Iterator[tuple[str, ...]]:

@@ -51,6 +51,7 @@ def list_node_arguments(
         ["gateway", path, "--listen", str(listen), *sharding],
         ["compactor", path],
         *([["exporter", path]] if has_exports else []),
+        *([["verifier", path]] if config.verification else []),
     ]
 
 
