@@ -1,8 +1,9 @@
 """Prints the figures in docs/guides/delta-export.md.
 
-python -m benchmarks.export cost|pipeline ROW_COUNT
+python -m benchmarks.export cost|restart|pipeline ROW_COUNT
 """
 
+import functools
 import sys
 import tempfile
 import time
@@ -39,7 +40,7 @@ TYPES = {
 WINDOW_SECONDS = 45
 
 
-def measure_cost(row_count):
+def measure_cost(row_count, update_counts=(10_000,) * 3 + (1_000_000,) * 6):
     """Updates are uniformly random, which is the worst case. One customer has a tenth of the rows."""
     random, amounts = np.random.default_rng(1), np.zeros(row_count, np.int64)
 
@@ -75,9 +76,14 @@ def measure_cost(row_count):
         measure_export("all rows")
         update_rows(100)
         measure_export("loading the keys")
-        for count in [10_000] * 3 + [1_000_000] * 6:
+        for count in update_counts:
             update_rows(count)
             measure_export(f"{count:,} updates")
+        for epoch in range(2, 5):
+            exporter = TableExporter(storage, "view", export, epoch)
+            update_rows(100_000)
+            view.commit_dimension({99: "unused"})
+            measure_export("restart, 100,000 updates")
         view.commit_dimension({0: "gold"})
         measure_export("fan-out")
         totals = polars.scan_delta(export.url).sql(
@@ -113,4 +119,5 @@ def measure_pipeline(order_count):
 
 
 if __name__ == "__main__":
-    {"cost": measure_cost, "pipeline": measure_pipeline}[sys.argv[1]](int(sys.argv[2]))
+    restart = functools.partial(measure_cost, update_counts=())
+    {"cost": measure_cost, "restart": restart, "pipeline": measure_pipeline}[sys.argv[1]](int(sys.argv[2]))

@@ -3,6 +3,7 @@
 import logging
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from uuid import uuid4
 
@@ -19,6 +20,7 @@ from crossfeed.export.schema import ExportSchema
 from crossfeed.export.table_log import TableLog
 from crossfeed.model.errors import CacheCorruptionError, FencedError, TransientError, UnreadableObjectError
 from crossfeed.storage.export_record import ExportedVersion, ExportRecord, get_export_key
+from crossfeed.storage.layers import PieceKind
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
@@ -163,12 +165,19 @@ class TableExporter:
             log.check_files()
             edit, deleted = TableEdit(writer, log.head.files), []
             _, layers = read_added_layers(self._storage.objects, view.manifest, [head.manifest])
-            if layers:
-                flat_view = flat_view or StoredFlatView(
-                    self._storage.objects, view.stored_view, head.manifest
-                )
-                edit.insert_rows(map(writer.schema.convert_rows, flat_view.read_inserted(layers)))
-                deleted = flat_view.deleted_keys
+            with ThreadPoolExecutor(1) as executor:  # After a restart, both kinds of state are loaded at once.
+                names = {relation.name for relation in view.stored_view.relations}
+                pieces = (piece for layer in layers for piece in layer if piece.relation in names)
+                has_deletes = any(piece.kind == PieceKind.DELETED for piece in pieces)
+                index_load = executor.submit(self._load_index, log, view) if has_deletes else None
+                if layers:
+                    flat_view = flat_view or StoredFlatView(
+                        self._storage.objects, view.stored_view, head.manifest
+                    )
+                    edit.insert_rows(map(writer.schema.convert_rows, flat_view.read_inserted(layers)))
+                    deleted = flat_view.deleted_keys
+                if index_load:
+                    index_load.result()
             for keys in deleted:
                 index = self._load_index(log, view)
                 edit.delete_rows(index.locate_rows(keys, allows_missing=bool(view.stored_view.filters)))

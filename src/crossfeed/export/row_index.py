@@ -1,6 +1,7 @@
 """Where each live row of a table is, so that deleting one costs a probe instead of a scan."""
 
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
@@ -57,8 +58,8 @@ class RowIndex:
         for entries in map_in_threads(lambda item: self._read_entries(*item), numbered, THREAD_COUNT):
             if known_paths:
                 self.remove_rows(entries)
-            for table, rows in self._split_rows(entries):
-                table.insert(rows, 1)
+            with ThreadPoolExecutor(_TABLE_COUNT) as executor:
+                list(executor.map(lambda pair: pair[0].insert(pair[1], 1), self._split_rows(entries)))
         self._paths = {number: path for number, path in self._paths.items() if path in paths}
         self._paths |= {number: file.path for number, file in numbered}
 

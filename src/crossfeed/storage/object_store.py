@@ -63,6 +63,9 @@ class ObjectStore(ABC):
         """Return whether a request has failed in the last few seconds, other than for a missing object."""
         return time.monotonic() - self._last_failure_at < _RECENT_FAILURE_SECONDS
 
+    def unblock_endpoints(self) -> None:  # noqa: B027
+        """In the background, make the nodes of a remote store stop waiting for a paused peer."""
+
     def probe_writes(self, size: int = 1) -> bool:
         """Return whether the store takes a write of `size` bytes. A remote one gets about a second."""
         with suppress(TransientError):

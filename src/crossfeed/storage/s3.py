@@ -47,6 +47,9 @@ _SMALL_WRITE_SIZE = 2 << 20
 # A write that hangs in MinIO locks its name until the client disconnects, also after it has been given up.
 _SMALL_WRITE_TIMEOUT = "20s"
 _PROBE_TIMEOUT = "1500ms"
+# A node sends each peer its share of an object, and MinIO's sockets buffer 8 MB by default.
+_UNBLOCKING_WRITE_SIZE = 32 << 20
+_UNBLOCKING_PROBE_NUMBERS = (2, 8, 32, 128)
 _STATUS_PATTERN = re.compile(r"status code: (\d{3})")
 _CAUSE_PATTERN = re.compile(r"<Code>(.*?)</Code>\s*(?:<Message>(.*?)</Message>)?", re.DOTALL)
 _DENIED_HINT = "Check the credentials, their permissions on the bucket, the region and this machine's clock."
@@ -140,6 +143,7 @@ class S3ObjectStore(ObjectStore):
         self._hedge_budget = _HedgeBudget()
         self._last_success_at = 0.0
         self._throttled_until = 0.0
+        self._failed_probe_counts = [0] * len(endpoints)
         self._request_start_times: list[float] = []
 
     def put(self, name: str, data: bytes) -> None:
@@ -189,11 +193,27 @@ class S3ObjectStore(ObjectStore):
     def unblock_endpoints(self) -> None:
         """In the background, send a large write to each of several endpoints that does not answer a read.
 
-        A MinIO node waits for a paused peer in every read, until a write to that peer has timed out.
+        A MinIO node waits for a paused peer in every read and large write, until a connection to that peer
+        has timed out. That needs more data than the peer's kernel accepts. No hedged request helps, since
+        all nodes wait (journal/decisions/storage/paused-node.md).
         """
-        if len(self._clients) > 1:
-            for client in self._get_clients(_PROBE_TIMEOUT):
-                self._executor.submit(_unblock_endpoint, client)
+        for index in range(len(self._clients)) if len(self._clients) > 1 else ():
+            self._executor.submit(self._unblock_endpoint, index)
+
+    def _unblock_endpoint(self, index: int) -> None:
+        """A large write has no effect on a node that took no write before the pause, so each probe has one."""
+        client = self._get_clients(_PROBE_TIMEOUT)[index]
+        try:
+            obstore.head(client, _write_barrier(client))
+            self._failed_probe_counts[index] = 0
+        except BaseError:
+            self._failed_probe_counts[index] += 1
+            # The store may only be overloaded, so the largest writes become ever rarer.
+            if self._failed_probe_counts[index] in _UNBLOCKING_PROBE_NUMBERS:
+                client, data = self._get_clients(_SMALL_WRITE_TIMEOUT)[index], bytes(_UNBLOCKING_WRITE_SIZE)
+                obstore.put(client, f"barriers/large-{index}", data, use_multipart=False)
+            else:
+                _write_barrier(client, LARGE_PROBE_SIZE)
 
     def _create_clients(self, timeout: str) -> list[S3Store]:
         client_options = self._options.get("client_options", {}) | {"timeout": timeout}
@@ -270,14 +290,6 @@ def _write_barrier(client: S3Store, size: int = 1) -> str:
     """Return the name of the object."""
     obstore.put(client, name := f"barriers/{random.randrange(_BARRIER_COUNT)}", bytes(size))
     return name
-
-
-def _unblock_endpoint(client: S3Store) -> None:
-    """A large write has no effect on a node that took no write before the pause, so each probe has one."""
-    try:
-        obstore.head(client, _write_barrier(client))
-    except BaseError:
-        _write_barrier(client, LARGE_PROBE_SIZE)
 
 
 def _is_missing(errors: Sequence[Exception]) -> bool:

@@ -48,6 +48,10 @@ class ShardedObjectStore(ObjectStore):
     def has_failed_recently(self) -> bool:
         return any(store.has_failed_recently() for store in self._stores)
 
+    def unblock_endpoints(self) -> None:
+        for store in self._stores:
+            store.unblock_endpoints()
+
     def probe_writes(self, size: int = 1) -> bool:
         return all(map_concurrently(lambda store: store.probe_writes(size), self._stores))
 
