@@ -17,28 +17,27 @@ from tests.waiting import wait_until
 
 pytestmark = pytest.mark.integration
 
-MAX_INLINE_SIZE = 256 << 10
-
 
 class BlockedNodeHandler(BaseHTTPRequestHandler):
     def do_HEAD(self):
         self.server.is_unblocked.wait()
 
     def do_PUT(self):
-        if len(self.rfile.read(int(self.headers["Content-Length"]))) > MAX_INLINE_SIZE:
+        if len(self.rfile.read(int(self.headers["Content-Length"]))) > self.server.buffer_size:
             self.server.is_unblocked.set()
         self.send_response(200)
         self.send_header("ETag", '"0"')
         self.end_headers()
 
 
-def test_endpoint_whose_reads_hang_gets_a_large_write(storage, minio):
-    url = f"{minio.url}/blocked"
+@pytest.mark.parametrize("buffer_size", [256 << 10, 16 << 20])
+def test_endpoint_whose_reads_hang_gets_a_large_write(storage, minio, buffer_size):
+    url = f"{minio.url}/blocked-{buffer_size}"
     RandomView(storage).commit_changes(10)
     TableExporter(storage, "view", ExportConfig(url=url, options=minio.options), 1).export_latest_version()
     prober = EndpointProber(storage.metadata)
     with ThreadingHTTPServer(("127.0.0.1", 0), BlockedNodeHandler) as node:
-        node.is_unblocked = threading.Event()
+        node.is_unblocked, node.buffer_size = threading.Event(), buffer_size
         threading.Thread(target=node.serve_forever, daemon=True).start()
         options = minio.options | {"endpoint": [minio.endpoint, f"http://127.0.0.1:{node.server_port}"]}
         config = SimpleNamespace(exports={"view": ExportConfig(url=url, options=options)})

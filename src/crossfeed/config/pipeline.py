@@ -13,6 +13,7 @@ from crossfeed.config.export import ExportConfig
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.config.monitoring import MonitoringConfig
 from crossfeed.config.sources import ClockConfig, SourceConfig
+from crossfeed.config.verification import VerificationConfig
 from crossfeed.model.addresses import Address
 from crossfeed.model.clock import CLOCK_SOURCE, may_read_clock
 from crossfeed.model.dialects import PostgresSql
@@ -184,6 +185,9 @@ class Config(Section):
     cluster: ClusterConfig = ClusterConfig()
     gateway: GatewayConfig = GatewayConfig()
     monitoring: MonitoringConfig = MonitoringConfig()
+    # Scheduled verification finds changes that no log has. It is off because each comparison scans a table
+    # in its source. Turn it on by setting a budget (journal/decisions/cluster/scheduled-verification.md).
+    verification: VerificationConfig | None = None
     sources: dict[SourceName, SourceConfig] = Field(min_length=1)
     views: dict[Annotated[str, StringConstraints(min_length=1)], ViewConfig] = Field(min_length=1)
     _path: Path | None = PrivateAttr(None)

@@ -165,7 +165,9 @@ class TableExporter:
             log.check_files()
             edit, deleted = TableEdit(writer, log.head.files), []
             _, layers = read_added_layers(self._storage.objects, view.manifest, [head.manifest])
-            with ThreadPoolExecutor(1) as executor:  # After a restart, both kinds of state are loaded at once.
+            with ThreadPoolExecutor(
+                1
+            ) as executor:  # After a restart, both kinds of state are loaded at once.
                 names = {relation.name for relation in view.stored_view.relations}
                 pieces = (piece for layer in layers for piece in layer if piece.relation in names)
                 has_deletes = any(piece.kind == PieceKind.DELETED for piece in pieces)
