@@ -201,7 +201,7 @@ class S3ObjectStore(ObjectStore):
             self._executor.submit(self._unblock_endpoint, index)
 
     def _unblock_endpoint(self, index: int) -> None:
-        """A large write has no effect on a node that took no write before the pause, so each probe has one."""
+        """Each probe writes: a large write has no effect on a node that took none before the pause."""
         client = self._get_clients(_PROBE_TIMEOUT)[index]
         try:
             obstore.head(client, _write_barrier(client))

@@ -17,6 +17,8 @@ from tests.cli.support import execute_sql
 from tests.sources.valkey.support import build_server, connect
 from tests.system.rebuild.support import ObservedPipeline
 
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 CONFIG = """
 storage.url = "data"
 verification = {{ max_bytes_per_day = "{max_bytes}", max_seconds_per_day = 86400, interval_seconds = 2 }}

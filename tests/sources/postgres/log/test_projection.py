@@ -4,9 +4,13 @@ import itertools
 import random
 import struct
 
+import pytest
+
 from crossfeed.sources.postgres.log.pgoutput import Relation, RelationColumn
 from crossfeed.sources.postgres.log.projection import Projection
 from crossfeed.sources.postgres.values.kernels import SKIP_MARKER
+
+pytestmark = pytest.mark.integration
 
 WIDTHS_BY_TYPE_OID = {20: 8, 23: 4, 16: 1, 25: 3, 1700: 12}
 
