@@ -92,16 +92,15 @@ def test_unlogged_change_is_found_and_repaired(deployment):
 
 def test_comparison_is_stopped_at_the_budget_and_its_shard_waits_for_a_day(deployment):
     def list_errors():
-        errors = [item.error for item in deployment.read_record().tables if item.table]
-        return errors if errors and all(errors) else None
+        return [item.error for item in deployment.read_record().tables if item.table]
 
+    expected = ["the comparison needs more than verification.max_bytes_per_day"] * 2
     pipeline = deployment.create_pipeline("100B")
     if (deployment.path.parent / "data").exists():  # A comparison may have been interrupted.
         open_storage(load_config(deployment.path)).metadata.delete(VERIFICATION_KEY)
     with pipeline:
         for view_name in ("cities", "tiers"):
             pipeline.wait_for_status(view_name, "fresh")
-        pipeline.wait_for(lambda: len(list_errors() or ()) == 2)
-    assert list_errors() == ["the comparison needs more than verification.max_bytes_per_day"] * 2
+        pipeline.wait_for(lambda: list_errors() == expected)
     for source_name in ("erp", "crm"):
         assert deployment.read_record().available_at[ShardId(source_name, 0).key] > time.time() + 80_000
