@@ -34,6 +34,16 @@ def run_local_step(
     return _run_rounds(runs, look_up_rows)
 
 
+def exchange_messages(rounds: Sequence[Round]) -> list[list[Message]]:
+    """Return the reply to each range's round."""
+    inboxes = [item.messages for item in rounds]
+    for hops in zip(*(item.hops for item in rounds), strict=True):
+        sent = [hop.split_messages(inbox) for hop, inbox in zip(hops, inboxes, strict=True)]
+        inboxes = [[item[index] for item in sent if index in item] for index in range(len(rounds))]
+        assert list(map(len, inboxes)) == [hop.sender_count for hop in hops]
+    return inboxes
+
+
 def _run_rounds(
     runs: Sequence[Generator[Round | Lookups, Any, _ResultT]], look_up_rows: _LookUpRows | None
 ) -> list[_ResultT]:
@@ -50,6 +60,5 @@ def _run_rounds(
                 rounds.append(request)
             except StopIteration as stop:
                 results.append(stop.value)
-        inboxes = [[sent[index] for sent, _ in rounds if index in sent] for index in range(len(rounds))]
-        assert list(map(len, inboxes)) == [item.sender_count for item in rounds]
+        inboxes = exchange_messages(rounds)
     return results

@@ -9,6 +9,7 @@ from crossfeed.columnar.cancellation import DeletedKeys
 from crossfeed.columnar.collapse import collapse_changes
 from crossfeed.columnar.group_sums import add_by_group, count_by_group
 from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
+from crossfeed.columnar.packed_rows import TableFormat, group_runs, split_runs
 from crossfeed.columnar.record_store import RecordStore
 from crossfeed.engine.ordering.ordered_index import OrderedIndex
 from crossfeed.model.changes import Changes
@@ -25,6 +26,9 @@ def compile_kernels() -> None:
     table.map_states(slots, np.zeros(2, np.uint8))
     collapse_changes(Changes(rows, np.zeros(32, np.uint8), old_keys=rows), ["text"])
     decompress_table(compress_table(rows))
+    table_format = TableFormat(rows.schema, b"")
+    for _, runs, offsets in group_runs(split_runs([table_format.pack_rows(rows, 0)], [0, 1])):
+        table_format.unpack_rows(runs, offsets)
     compile_paging_kernels()
     count_by_group(None, 0, slots, 32)
     add_by_group(np.zeros((32, 1), np.int64), pa.array(slots), 0, slots)

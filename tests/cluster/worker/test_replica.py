@@ -59,7 +59,7 @@ class Driver:
                 )
             )
             with pytest.raises(StopIteration) as stop:
-                rounds.send(next(rounds).messages.values())
+                rounds.send(next(rounds).messages)
             layers.append(stop.value.value.pieces)
         if is_committed:
             self.manifest = self.manifest.append_layers(self.store, target.name, layers)

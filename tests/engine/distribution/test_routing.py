@@ -5,6 +5,7 @@ import pyarrow as pa
 import pytest
 
 from crossfeed.engine.distribution.routing import ALL_RANGES, Router, list_hops
+from crossfeed.engine.local_steps import exchange_messages
 from crossfeed.model.partitions import split_partitions
 from tests.engine.local_cluster import LocalCluster
 from tests.engine.test_hazards import View, upsert
@@ -24,11 +25,7 @@ def test_every_row_reaches_its_owner_once(range_count, is_relayed):
         )
         for sender in range(range_count)
     ]
-    inboxes = [None] * range_count
-    for _ in list_hops(range_count, 0, is_relayed):
-        rounds = [run.send(inbox) for run, inbox in zip(runs, inboxes, strict=True)]
-        inboxes = [[sent[index] for sent, _ in rounds if index in sent] for index in indexes]
-        assert list(map(len, inboxes)) == [item.sender_count for item in rounds]
+    inboxes = exchange_messages(list(map(next, runs)))
     for index, run in enumerate(runs):
         with pytest.raises(StopIteration) as stop:
             run.send(inboxes[index])

@@ -535,14 +535,14 @@ class NodeProbed(_Message, frozen=True):
 
 
 class ExchangeData(_Message, frozen=True):
-    """One range's message to `replica_id` in one round. `tables` has the channel and size of each table."""
+    """One range's message to `replica_id` in one hop. The payload has its runs."""
 
     replica_id: ReplicaId
     attempt: Attempt
     step_index: int
-    round_index: int
+    hop_index: int
     sender_index: int
-    tables: list[tuple[Channel, int]]
+    descriptions: dict[int, bytes]
 
 
 class MergeLayers(_Message, frozen=True):

@@ -3,7 +3,6 @@
 import asyncio
 import contextvars
 import functools
-import itertools
 import os
 import time
 from collections.abc import Callable, Coroutine, Generator, Iterator
@@ -243,13 +242,13 @@ class Worker:
         return hosted.stagings[request.attempt]
 
     async def _stage_inputs(self, hosted: _HostedReplica, request: StageInputs) -> Received:
-        rounds, round_indexes = hosted.replica.stage_inputs(request), itertools.count()
+        rounds = hosted.replica.stage_inputs(request)
         key = request.attempt.get_object_name(request.replica_id.build, "inputs")
         with record_span("stage inputs", key), self._exchange.track_staging_peers() as peers:
             output = await asyncio.to_thread(_advance_step, rounds, None)
             while isinstance(output, Round):
                 with record_wait("other workers"):
-                    received = await self._exchange.run_round(request, next(round_indexes), output, peers)
+                    received = await self._exchange.run_round(request, output, peers)
                 output = await asyncio.to_thread(_advance_step, rounds, received)
                 del received
             await self._exchange.confirm_delivery(peers)
@@ -279,7 +278,7 @@ class Worker:
         hosted.supersede_request()
         unwritten: dict[str, bytes] | None = {} if request.defers_writes else None
         rounds = hosted.replica.run_step(request, await self._take_staged_rows(hosted, request), unwritten)
-        round_indexes, peers = itertools.count(), StepPeers()
+        peers = StepPeers()
         output = await hosted.call(self._compute_lock, _advance_step, rounds, None)
         while not isinstance(output, StepDone):
             received: object
@@ -288,7 +287,7 @@ class Worker:
                     received = await output.send_requests(coordinator)
             else:
                 with record_wait("other workers"):
-                    received = await self._exchange.run_round(request, next(round_indexes), output, peers)
+                    received = await self._exchange.run_round(request, output, peers)
             output = await hosted.call(self._compute_lock, _advance_step, rounds, received)
         if unwritten is not None:
             write = asyncio.to_thread(hosted.replica.write_objects, request.attempt, unwritten)
