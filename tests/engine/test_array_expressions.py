@@ -33,7 +33,8 @@ VALUES = {
     "TIMESTAMP WITH TIME ZONE": ([item.replace(tzinfo=UTC) for item in TIMES], [2**63 - 1, -(2**63) + 1]),
 }
 LEAVES = {
-    "number": [*(f"a{index}" for index in range(7))] * 2 + ["0", "3", "-1", "1.5", "0.07", "NULL", "100000"],
+    "number": [*(f"a{index}" for index in range(7))] * 2
+    + ["0", "3", "-1", "1.5", "0.07", "NULL", "100000", "1e-1"],
     "condition": ["a7", "a7", "true", "NULL::BOOLEAN"],
     "text": ["a8", "a8", "'a'", "'é'", "''"],
     "time": ["a9", "a10", "a11", "DATE '2024-02-29'", "TIMESTAMPTZ '2024-12-31 23:00:00-01'"],
@@ -49,7 +50,13 @@ TEMPLATES = {
         *(f"{{{kind}}} {test}" for kind in LEAVES for test in ("IS NULL", "IS NOT NULL")),
         *(f"{{{kind}}} {test} ({{{kind}}}, {{{kind}}})" for kind in LEAVES for test in ("IN", "NOT IN")),
         *["{condition} AND {condition}", "{condition} OR {condition}", "NOT {condition}"] * 5,
-        *("{number} BETWEEN {number} AND {number}", "{condition} IS NOT TRUE", "{text} COLLATE nocase = 'a'"),
+        *(
+            "{number} BETWEEN {number} AND {number}",
+            "{condition} IS NOT TRUE",
+            "{number}::DOUBLE IN ('NaN', 'Infinity')",
+            "a6 NOT IN ('NaN', '-Infinity')",
+            "{text} COLLATE nocase = 'a'",
+        ),
     ],
     "text": ["{number}::VARCHAR", "{number}::HUGEINT::VARCHAR"],
     "time": [
@@ -104,3 +111,16 @@ def test_result_equals_that_of_duckdb(seed):
         )
         supported_count += 1
     assert supported_count > 150
+
+
+def test_text_is_parsed_to_the_double_of_duckdb():
+    random, database = Random(0), open_private_database(arrow_large_buffer_size=True)
+    expression = ArrayExpression("a0::DOUBLE", ["VARCHAR"], database)
+    texts = [None, "-0", "007", "9007199254740993", "9007199254740993." + "0" * 250 + "1"]
+    texts += [f"{random.randint(-(10**n), 10**n)}.{random.getrandbits(3 * n + 1)}" for n in range(140)]
+    rows = pa.table({"a0": pa.array(texts, pa.large_string())})
+    expected = database.from_arrow(rows).project("a0::DOUBLE").to_arrow_table()[0].combine_chunks()
+    assert compare_arrays(expression.evaluate([rows[0].chunk(0)], len(texts)), expected).all()
+    for text in ("", "1e5", "NaN", " 1", "1\n", "9" * 400):
+        with pytest.raises(UnsupportedError):
+            expression.evaluate([pa.array([text], pa.large_string())], 1)

@@ -1,6 +1,6 @@
 """Zero-copy access to the buffers of flat Arrow arrays, and comparisons of their bytes."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numba
 import numpy as np
@@ -14,6 +14,7 @@ Indexes = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
 _MICROSECONDS_PER_DAY = 86_400_000_000
+_TAKE = pc.get_function("array_take")
 
 # A step makes hundreds of type checks, and these ids are several times faster than `pyarrow.types`.
 _BOOLEAN_ID = pa.bool_().id
@@ -47,6 +48,12 @@ def get_arrays(table: pa.Table, names: Sequence[str]) -> list[pa.Array]:
     return [get_array(table, name) for name in names]
 
 
+def take_arrays(arrays: Iterable[pa.Array], indexes: Indexes) -> list[pa.Array]:
+    """Like `take` on each of `arrays`, at half of its fixed cost."""
+    converted = pa.array(indexes)
+    return [_TAKE.call([array, converted]) for array in arrays]
+
+
 def is_variable_width(arrow_type: pa.DataType) -> bool:
     return arrow_type.id in _VARIABLE_WIDTH_IDS
 
@@ -64,7 +71,8 @@ def view_buffer(buffer: pa.Buffer | None, dtype: np.dtype, offset: int, length: 
 def get_values(array: pa.Array) -> np.ndarray:
     """Return the bits of a fixed-width array's values. The value of a NULL is arbitrary."""
     if array.type.id == _BOOLEAN_ID:
-        return array.fill_null(False).to_numpy(zero_copy_only=False)
+        values = _unpack_bits(array.buffers()[1], array.offset, len(array))
+        return values & get_validity(array) if array.null_count else values
     return view_buffer(array.buffers()[1], get_value_dtype(array.type), array.offset, len(array))
 
 
@@ -81,13 +89,15 @@ def get_validity(array: pa.Array) -> Mask:
     """Return true for each value that is not NULL."""
     if array.null_count == 0:
         return np.ones(len(array), np.bool_)
-    if (bitmap := array.buffers()[0]) is None:
-        return np.zeros(len(array), np.bool_)
-    start, skipped_count = divmod(array.offset, 8)
-    bits = np.unpackbits(
-        np.frombuffer(bitmap, np.uint8)[start:], count=skipped_count + len(array), bitorder="little"
-    )
-    return bits[skipped_count:].view(np.bool_)
+    return _unpack_bits(array.buffers()[0], array.offset, len(array))
+
+
+def _unpack_bits(bitmap: pa.Buffer | None, offset: int, length: int) -> Mask:
+    if bitmap is None:
+        return np.zeros(length, np.bool_)
+    start, skipped_count = divmod(offset, 8)
+    bits = np.unpackbits(np.frombuffer(bitmap, np.uint8, -1, start), None, skipped_count + length, "little")
+    return (bits[skipped_count:] if skipped_count else bits).view(np.bool_)
 
 
 def build_array(arrow_type: pa.DataType, buffers: Sequence[np.ndarray], validity: Mask | None) -> pa.Array:

@@ -8,6 +8,7 @@ from crossfeed.columnar.arrays import Indexes, build_array, get_validity, view_b
 
 WIDE_WORD_COUNT = 4
 """A wide total is a row of so many words, which is the layout of a decimal256."""
+_INT64 = pa.int64()
 _ALL_VALID = np.empty(0, np.bool_)
 _SAFE_HIGH_WORD = 1 << 62  # 2**126 has 38 digits.
 
@@ -55,7 +56,7 @@ def add_by_group(totals: np.ndarray, values: pa.Array, negated_count: int, group
     """Add integers, or the digits of decimals, to `totals`, which has a row of words for each group."""
     if values.null_count == len(values):
         return
-    if not pa.types.is_decimal(values.type):
+    if not (values.type == _INT64 or pa.types.is_decimal(values.type)):
         values = values.cast(pa.decimal128(38, 0) if values.type == pa.uint64() else pa.int64())
     width = values.type.bit_width // 64
     words = view_buffer(values.buffers()[1], np.dtype(np.int64), values.offset * width, len(values) * width)

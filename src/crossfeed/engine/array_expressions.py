@@ -17,7 +17,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.columnar.arrays import build_array, get_validity, get_values
+from crossfeed.columnar.arrays import build_array, get_offsets_and_data, get_validity, get_values
 from crossfeed.model.types import get_arrow_type
 
 _Node = dict[str, Any]
@@ -37,6 +37,8 @@ _COMPARISONS = {
 }
 _ARITHMETIC = {"+": operator.add, "-": operator.sub, "*": operator.mul, "/": operator.truediv}
 _MAX_LIST_LENGTH = 16
+_MAX_DOUBLE_LENGTH = 300  # A shorter text can neither overflow nor underflow.
+_NONFINITE_TEXTS = ("NaN", "Infinity", "-Infinity")
 
 
 class UnsupportedError(Exception):
@@ -81,9 +83,10 @@ def _get_type(node: _Node) -> _Type:
 
 
 def _get_magnitude(value: _Value) -> int:
-    return max(-int(np.min(value.data)), int(np.max(value.data)))
+    return max(-int(value.data.min()), int(value.data.max())) if value.data.ndim else abs(int(value.data))
 
 
+@functools.cache
 def _create_null(sql_type: _Type) -> _Value:
     zeros = {_TEXT: pa.scalar("", pa.large_string()), _BOOLEAN: np.False_, _DOUBLE: np.float64(0)}
     return _Value(sql_type, zeros.get(sql_type, np.int64(0)), np.False_)
@@ -108,18 +111,31 @@ def _read_array(array: pa.Array, sql_type: _Type) -> _Value:
     return _Value(sql_type, data, validity)
 
 
+def _repeat_scalar(data: Any, row_count: int) -> Any:
+    return data if data.ndim else np.full(row_count, data)
+
+
 def _build_array(value: _Value, row_count: int) -> pa.Array:
-    validity = None if np.all(value.validity) else np.broadcast_to(value.validity, row_count)
+    validity = None if value.validity.all() else _repeat_scalar(value.validity, row_count)
     if value.type == _TEXT:
         texts = pa.repeat(value.data, row_count) if isinstance(value.data, pa.Scalar) else value.data
         return texts if validity is None else pc.if_else(np.ascontiguousarray(validity), texts, None)
     _require(value.type.name not in ("HUGEINT", "NULL"))
-    arrow_type, data = get_arrow_type(value.type.name), np.broadcast_to(value.data, row_count)
+    arrow_type, data = get_arrow_type(value.type.name), _repeat_scalar(value.data, row_count)
     if pa.types.is_decimal(arrow_type):
         data = np.column_stack([data, data >> 63])
     elif value.type not in (_BOOLEAN, _DOUBLE):
         data = data.astype(f"i{arrow_type.bit_width // 8}", copy=False)
     return build_array(arrow_type, [np.ascontiguousarray(data)], validity)
+
+
+def _parse_doubles(value: _Value) -> Any:
+    """Both Arrow and DuckDB round a plain decimal number correctly."""
+    _require(isinstance(value.data, pa.Array))
+    texts = _build_array(value, len(value.data))
+    _require(pc.all(pc.match_substring_regex(texts, r"^-?[0-9]+(\.[0-9]+)?$")).as_py())
+    _require(np.diff(get_offsets_and_data(texts)[0]).max() <= _MAX_DOUBLE_LENGTH)
+    return _read_array(texts.cast(pa.float64()), _DOUBLE).data
 
 
 def _cast_value(value: _Value, target: _Type) -> _Value:
@@ -135,6 +151,8 @@ def _cast_value(value: _Value, target: _Type) -> _Value:
     elif source.limit and target == _DOUBLE:
         _require(_get_magnitude(value) < _MAX_EXACT_DOUBLE and 10**source.scale < _MAX_EXACT_DOUBLE)
         data = data / 10.0**source.scale
+    elif source == _TEXT and target == _DOUBLE:
+        data = _parse_doubles(value)
     elif source.name in _INTEGER_BIT_COUNTS and target == _TEXT:
         data = (pa.array(data) if np.ndim(data) else pa.scalar(data)).cast(pa.large_string())
     else:
@@ -172,8 +190,10 @@ def _disjoin_conditions(values: Sequence[_Value]) -> _Value:
 
 def _choose_values(is_first: Any, first: _Value, second: _Value) -> _Value:
     _require(first.type == second.type)
-    if np.all(is_first) or not np.any(is_first):
-        return first if np.all(is_first) else second
+    if (count := np.count_nonzero(is_first)) in (0, is_first.size):
+        return first if count else second
+    if first.data is np.True_ and second.data is np.False_ and first.validity is second.validity is np.True_:
+        return _Value(_BOOLEAN, is_first)
     data = (pc.if_else if first.type == _TEXT else np.where)(is_first, first.data, second.data)
     return _Value(first.type, data, (is_first & first.validity) | (~is_first & second.validity))
 
@@ -239,6 +259,12 @@ def _select_function(node: _Node, result_type: _Type) -> Callable[..., _Value]:
     return functions[kind]
 
 
+def _is_nonfinite_constant(node: _Node) -> bool:
+    """Such a constant equals no `_Value`."""
+    is_cast = node["type"] == "OPERATOR_CAST" and _get_type(node) == _DOUBLE
+    return is_cast and node["children"][0].get("value", {}).get("value") in _NONFINITE_TEXTS
+
+
 class ArrayExpression:
     """`sql` over arguments `a{i}` of the SQL `types`. The constructor raises `UnsupportedError` too."""
 
@@ -286,10 +312,11 @@ class ArrayExpression:
                 return result
 
             return evaluate_case
-        function, children = (
-            _select_function(node, result_type),
-            list(map(self._compile_node, node["children"])),
-        )
+        function, nodes = _select_function(node, result_type), node["children"]
+        if node["type"] in ("COMPARE_IN", "COMPARE_NOT_IN") and all(map(_is_nonfinite_constant, nodes[1:])):
+            children = [self._compile_node(nodes[0]), lambda _: _Value(_DOUBLE, np.float64("inf"))]
+        else:
+            children = list(map(self._compile_node, nodes))
         return lambda arguments: function(*(child(arguments) for child in children))
 
     def _read_constant(self, node: _Node, sql_type: _Type) -> _Value | None:
@@ -308,5 +335,8 @@ class ArrayExpression:
             return _Value(sql_type, pa.scalar(value, pa.large_string()))
         if sql_type == _BOOLEAN:
             return _Value(sql_type, np.bool_(value))
+        if sql_type == _DOUBLE:
+            _require(isinstance(value, float) and np.isfinite(value))
+            return _Value(sql_type, np.float64(value))
         _require(sql_type.limit and isinstance(value, int))
         return _Value(sql_type, np.int64(value))

@@ -28,6 +28,7 @@ from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
 from crossfeed.model.row_errors import NO_ERRORS, ViewErrors, merge_errors
 
+_RESULT_MEMORY_DIVISOR = 16
 _PLAIN_STEP = Step(0, has_partial_moves=False, is_exact=True)
 
 
@@ -109,7 +110,9 @@ class Dataflow:
             lambda name, delta: parts[name].append(Delta(delta.deleted, delta.inserted))
         )
         context = StepContext(step, inputs, self._router, write_delta, staged)
+        self._evaluator.reset_results(step.memory_limit // _RESULT_MEMORY_DIVISOR)
         results = yield from self._run_operators(context)
+        self._evaluator.reset_results(0)
         self._write_owned_deltas(context)
         deltas = {
             name: Delta.from_tables([item.deleted for item in items], [item.inserted for item in items])

@@ -1,16 +1,18 @@
 """Evaluation of a plan's scalar expressions, with DuckDB's results."""
 
 import re
+import weakref
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from functools import cached_property
+from typing import Any
 
 import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.columnar.arrays import Indexes, Mask, get_array, get_arrays, get_validity
+from crossfeed.columnar.arrays import Indexes, Mask, get_array, get_arrays, get_validity, get_values
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.engine.array_expressions import ArrayExpression, UnsupportedError
 from crossfeed.model.errors import DataError
@@ -52,6 +54,13 @@ class ExpressionEvaluator:
         self._macro_names: dict[tuple[Expression, tuple[str, ...]], str] = {}
         self._array_expressions: dict[tuple[str, tuple[pa.DataType, ...]], ArrayExpression | None] = {}
         self._constants: dict[Expression, pa.Scalar] = {}
+        self._results: dict[tuple[object, ...], tuple[pa.Array, list[weakref.ref[pa.Array]]]] = {}
+        self._result_size = self._max_result_size = 0
+
+    def reset_results(self, max_size: int) -> None:
+        """Forget all results. From now on keep up to `max_size` bytes, for calls with identical arrays."""
+        self._results.clear()
+        self._result_size, self._max_result_size = 0, max_size
 
     @cached_property
     def _connection(self) -> duckdb.DuckDBPyConnection:
@@ -74,19 +83,30 @@ class ExpressionEvaluator:
         self, expressions: Sequence[Expression], read_column: ColumnReader, row_count: int
     ) -> list[pa.Array]:
         """Return the value of each expression, in one DuckDB query at most. Raises `DataError`."""
-        arguments = dict.fromkeys(argument for item in expressions for argument in item.arguments)
-        columns = {argument: read_column(argument) for argument in arguments}
-        results = {item: columns[item.arguments[0]] for item in expressions if item.is_column}
-        constants = (item for item in expressions if row_count and not item.arguments)
-        results |= {item: pa.repeat(self._evaluate_constant(item), row_count) for item in constants}
-        if computed := [item for item in expressions if item not in results]:
-            results.update(zip(computed, self._run_query(computed, columns, row_count), strict=True))
-        return [results[item] for item in expressions]
+        columns: dict[InputColumn, pa.Array] = {}
+        results: list[Any] = []
+        missing: dict[int, list[pa.Array]] = {}
+        for index, item in enumerate(expressions):
+            columns.update({name: read_column(name) for name in item.arguments if name not in columns})
+            arguments = [columns[name] for name in item.arguments]
+            if item.is_column:
+                results.append(arguments[0])
+            elif row_count and not arguments:
+                results.append(pa.repeat(self._evaluate_constant(item), row_count))
+            else:
+                results.append(self._find_result(item, arguments))
+                missing |= {index: arguments} if results[-1] is None else {}
+        if missing:
+            arrays = self._run_query([expressions[index] for index in missing], columns, row_count)
+            for (index, arguments), array in zip(missing.items(), arrays, strict=True):
+                results[index] = array
+                self._keep_result(expressions[index], arguments, array)
+        return results
 
     def evaluate_condition(self, condition: Expression, read_column: ColumnReader, row_count: int) -> Mask:
         """Return where `condition` is true. As in a WHERE clause, AND and OR skip decided rows."""
         [values] = self.evaluate([convert_condition(condition)], read_column, row_count)
-        return values.to_numpy(zero_copy_only=False)
+        return get_values(values)
 
     def evaluate_with_failures(
         self, expression: Expression, columns: Mapping[InputColumn, pa.Array], row_count: int
@@ -198,6 +218,17 @@ class ExpressionEvaluator:
             )
 
         return evaluate_slice(0, row_count)
+
+    def _find_result(self, expression: Expression, arguments: Sequence[pa.Array]) -> pa.Array | None:
+        result, references = self._results.get((expression.sql, *map(id, arguments)), (None, []))
+        return result if all(reference() is not None for reference in references) else None
+
+    def _keep_result(self, expression: Expression, arguments: Sequence[pa.Array], result: pa.Array) -> None:
+        if arguments and (size := result.get_total_buffer_size()) < self._max_result_size:
+            if self._result_size + size > self._max_result_size:
+                self.reset_results(self._max_result_size)
+            self._results[expression.sql, *map(id, arguments)] = result, list(map(weakref.ref, arguments))
+            self._result_size += size
 
     def _evaluate_constant(self, expression: Expression) -> pa.Scalar:
         if expression not in self._constants:

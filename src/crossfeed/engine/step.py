@@ -1,5 +1,6 @@
 """One step of a version: what all ranges agree on, what their operators share, and its result."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field
@@ -22,7 +23,7 @@ from crossfeed.model.row_errors import ViewErrors
 # A row of a batch has slots, hashes and group ids. Its columns are read, evaluated and sent.
 _FIXED_SIZE_PER_ROW, _COPIES_PER_ROW = 160, 3
 # Cached columns take several times the memory of the shared slots that they belong to.
-_SHARED_SLOT_SIZE = 64
+_SHARED_SIZE_FACTOR = 8
 _ROUNDS_PER_MEMORY_LIMIT = 4
 
 WriteDelta = Callable[[str, Delta], None]
@@ -79,6 +80,10 @@ class StepResult:
     watermarks: dict[str, int]
 
 
+def _measure_searches(searches: Iterable[Tuples]) -> int:
+    return _SHARED_SIZE_FACTOR * sum({id(a): a.nbytes for item in searches for a in item}.values())
+
+
 class StepContext:
     """Operators remove their `inputs`, and add to `lookups`, `hot_key_reports` and `watermarks`."""
 
@@ -100,7 +105,7 @@ class StepContext:
         self.watermarks: dict[str, int] = {}
         self._router = router
         self._shared_searches: dict[Hashable, Tuples] = {}
-        self._reserved_size = 0
+        self._reserved_size = self._max_search_size = self._measured_search_count = 0
 
     def take_staged_rows(self, mirror_name: str) -> Received | None:
         """Remove and return what this range has received for a mirror, if the step's inputs were staged."""
@@ -116,11 +121,13 @@ class StepContext:
     def get_shared_searches(self) -> dict[Hashable, Tuples]:
         """Return the results that stages share, without the oldest if they exceed the memory limit."""
         searches = self._shared_searches
-        while (
-            _SHARED_SLOT_SIZE * sum({id(a): len(a) for item in searches.values() for a in item}.values())
-            > 2 * self.step.memory_limit
-        ):
-            del searches[next(iter(searches))]
+        added = itertools.islice(reversed(searches.values()), len(searches) - self._measured_search_count)
+        self._max_search_size += _measure_searches(added)
+        while self._max_search_size > 2 * self.step.memory_limit:
+            self._max_search_size = _measure_searches(searches.values())
+            if self._max_search_size > 2 * self.step.memory_limit:
+                del searches[next(iter(searches))]
+        self._measured_search_count = len(searches)
         return searches
 
     @property

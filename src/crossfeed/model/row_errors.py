@@ -57,5 +57,6 @@ NO_ERRORS = ViewErrors()
 def merge_errors(parts: Iterable[ViewErrors]) -> ViewErrors:
     merged = NO_ERRORS
     for part in parts:
-        merged = ViewErrors(merged.blocking + part.blocking, merged.cells + part.cells)
+        if part != NO_ERRORS:
+            merged = ViewErrors(merged.blocking + part.blocking, merged.cells + part.cells)
     return merged

@@ -121,6 +121,10 @@ class HotKeyJoin:
         }
         self._spread_right_names: list[str] = []
 
+    @property
+    def spreadable_names(self) -> Collection[str]:
+        return self._spreadable_indexes.keys()
+
     def has_hot_inputs(self, hot_keys: Mapping[str, HotKeys]) -> bool:
         return any(name in hot_keys for name in self._spreadable_indexes)
 
@@ -184,7 +188,11 @@ class HotKeyJoin:
         reports = {}
         used_hashes = {h for name in self._inputs for h in hot_keys.get(name, NO_HOT_KEYS).hashes}
         for name in self._spreadable_indexes:
-            random, keys = np.random.default_rng(seed), hot_keys.get(name, NO_HOT_KEYS).after
+            keys = hot_keys.get(name, NO_HOT_KEYS).after
+            if not (keys or len(self._inputs[name].relation.added)):
+                reports[name] = HotKeyReport({}, ())
+                continue
+            random = np.random.default_rng(seed)
             threshold = min_row_count * (1 + len(keys) // _KEYS_PER_THRESHOLD_INCREMENT)
             hot = self._sample_hot_keys(name, threshold, used_hashes, random)
             used_hashes.update(hot)

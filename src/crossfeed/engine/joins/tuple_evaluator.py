@@ -106,12 +106,17 @@ class TupleEvaluator:
 
     def evaluate_without_errors(self, tuples: Tuples, outputs: Sequence[Output]) -> EvaluatedTuples:
         """Treat error cells as NULL, and raise `DataError` if an expression fails."""
-        if self._stage.filter and len(tuples[0]):
-            tuples = self._reader.select_tuples(tuples, self._evaluate_condition(self._stage.filter, tuples))
-        arguments = (argument for output in outputs for argument in output.expression.arguments)
-        columns, row_count = self._reader.read_columns(arguments, tuples), len(tuples[0])
-        values = self._evaluator.evaluate_outputs(outputs, columns.__getitem__, row_count)
-        return EvaluatedTuples(tuples, values, pa.nulls(row_count, pa.int64()), _build_null_causes(tuples))
+        tuples, values, _ = self._filter_and_evaluate(tuples, outputs, 0)
+        return EvaluatedTuples(
+            tuples, values, pa.nulls(len(tuples[0]), pa.int64()), _build_null_causes(tuples)
+        )
+
+    def try_evaluate_changes(self, tuples: Tuples, deleted_count: int) -> tuple[list[pa.Array], int] | None:
+        """Return the outputs, and how many of the first `deleted_count` tuples pass. None means an error."""
+        if not self.may_have_errors(tuples):
+            with suppress(DataError):
+                return self._filter_and_evaluate(tuples, self._stage.outputs, deleted_count)[1:]
+        return None
 
     def read_copied_output(self, output: Output, tuples: Tuples) -> pa.Array:
         """Return what `evaluate_tuples` gave for `output`, a plain column of a stage without conditions.
@@ -127,9 +132,23 @@ class TupleEvaluator:
 
     def may_have_errors(self, tuples: Tuples) -> bool:
         return self._has_failed_match or any(
-            relation.has_errors(slots)
+            len(relation.error_slots) and relation.has_errors(slots)
             for relation, slots in zip(self._reader.relations, tuples, strict=False)
         )
+
+    def _filter_and_evaluate(
+        self, tuples: Tuples, outputs: Sequence[Output], prefix_length: int
+    ) -> tuple[Tuples, list[pa.Array], int]:
+        if self._stage.filter and len(tuples[0]):
+            is_kept = self._evaluate_condition(self._stage.filter, tuples)
+            tuples = self._reader.select_tuples(tuples, is_kept)
+            prefix_length = int(np.count_nonzero(is_kept[:prefix_length]))
+        if not outputs:
+            return tuples, [], prefix_length
+        arguments = (argument for output in outputs for argument in output.expression.arguments)
+        columns = self._reader.read_columns(arguments, tuples)
+        values = self._evaluator.evaluate_outputs(outputs, columns.__getitem__, len(tuples[0]))
+        return tuples, values, prefix_length
 
     def _evaluate_condition(self, condition: Expression, tuples: Tuples) -> Mask:
         columns = self._reader.read_columns(condition.arguments, tuples)

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
 import numpy as np
@@ -153,9 +153,25 @@ class TupleReader:
         """Like `take_tuples`, but the result takes its columns from those that are cached for `tuples`."""
         if is_selected.all():
             return tuples
-        indexes = np.flatnonzero(is_selected)
+        indexes = is_selected.nonzero()[0]
         pairs = zip(self.relations, tuples, strict=False)
         return [relation.column_cache.select_slots(slots, indexes) for relation, slots in pairs]
+
+    def concatenate_changes(
+        self, deleted: Tuples, added: Tuples, shared_searches: dict[Hashable, Tuples]
+    ) -> Tuples:
+        """Return `deleted` followed by `added`, with their cached columns."""
+        if len(deleted[0]) == 0 or len(added[0]) == 0:
+            return deleted if len(deleted[0]) else added
+        if (key := tuple(map(id, [*deleted, *added]))) not in shared_searches:
+            triples = zip(self.relations, deleted, added, strict=True)
+            tuples = [relation.column_cache.concatenate_slots(old, new) for relation, old, new in triples]
+            shared_searches[key] = [
+                *tuples,
+                *deleted,
+                *added,
+            ]  # It keeps the arrays, and so their identities.
+        return shared_searches[key][: len(added)]
 
     def read_column(self, column: InputColumn, tuples: Tuples) -> pa.Array:
         return self.read_columns([column], tuples)[column]

@@ -9,7 +9,7 @@ from collections.abc import Hashable, MutableMapping
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import compare_arrays
+from crossfeed.columnar.arrays import compare_arrays, take_arrays
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.engine.joins.tuples import TupleReader, Tuples
 from crossfeed.model.cell_errors import is_error_column
@@ -39,6 +39,8 @@ class UpdateFilter:
             layout.get_stored_names(item.name for item in arguments if item.input_index == index)
             for index, layout in enumerate(reader.layouts)
         ]
+        columns = [(index, name) for index, names in enumerate(self.stored_names) for name in names]
+        self._compared_columns = [*columns, (0, PARTITION_COLUMN)]
         read = {*arguments, *(column for join in stage.joins for column in join.list_left_columns())}
         read |= {InputColumn(i, name) for i, join in reader.joins.items() for name in join.right_columns}
         self.has_unread_columns = any(
@@ -52,22 +54,25 @@ class UpdateFilter:
         self, deleted: Tuples, added: Tuples, shared_searches: MutableMapping[Hashable, Tuples]
     ) -> tuple[Tuples, Tuples]:
         """No tuple may have an error, and none may repeat."""
-        key = (self._reader.stage.key_inputs, *map(id, [*deleted, *added]))
-        if key not in shared_searches:  # The entry keeps the arrays, and so their identities.
-            shared_searches[key] = [*self._find_pairs(deleted, added), *deleted, *added]
+        # An entry keeps the arrays, and so their identities.
+        arrays = [*deleted, *added]
+        key = (self._reader.stage.key_inputs, *map(id, arrays))
+        if key not in shared_searches:
+            shared_searches[key] = [*self._find_pairs(deleted, added), *arrays]
         deleted_rows, added_rows = shared_searches[key][:2]
-        is_aligned, is_equal = deleted_rows is added_rows, np.ones(len(deleted_rows), np.bool_)
-        columns = [(index, name) for index, names in enumerate(self.stored_names) for name in names]
-        for index, name in [*columns, (0, PARTITION_COLUMN)]:
-            if not is_equal.any():
-                return deleted, added
-            relation = self._reader.relations[index]
-            old, new = (relation.read_column(name, tuples[index]) for tuples in (deleted, added))
-            is_equal &= (
-                compare_arrays(old, new)
-                if is_aligned
-                else compare_arrays(old, new.take(added_rows), deleted_rows)
-            )
+        is_equal = np.ones(len(deleted_rows), np.bool_)
+        for index, name in self._compared_columns:
+            if (column_key := (key, index, name)) not in shared_searches:
+                if not is_equal.any():
+                    return deleted, added
+                relation = self._reader.relations[index]
+                old, new = (relation.read_column(name, tuples[index]) for tuples in (deleted, added))
+                if deleted_rows is added_rows:
+                    is_column_equal: np.ndarray = compare_arrays(old, new)
+                else:
+                    is_column_equal = compare_arrays(old, take_arrays([new], added_rows)[0], deleted_rows)
+                shared_searches[column_key] = [is_column_equal, *arrays]
+            is_equal &= shared_searches[column_key][0]
         is_deleted, is_added = np.ones(len(deleted[0]), np.bool_), np.ones(len(added[0]), np.bool_)
         is_deleted[deleted_rows] = is_added[added_rows] = ~is_equal
         return self._reader.select_tuples(deleted, is_deleted), self._reader.select_tuples(added, is_added)

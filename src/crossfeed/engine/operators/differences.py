@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.columnar.arrays import Indexes, find_representatives, get_array, get_arrays
+from crossfeed.columnar.arrays import Indexes, find_representatives, get_array, get_arrays, take_arrays
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.engine.operators.accumulators import add_differences, compute_differences, get_difference_type
 from crossfeed.engine.relations.error_causes import EXISTENCE_BIT, get_column_bit
@@ -34,7 +34,7 @@ def _group_rows(keys: Mapping[str, pa.Array]) -> tuple[dict[str, pa.Array], Inde
     first, *others = keys.values()
     group_ids, group_count = assign_group_ids_by_hash([first, *(k for k in others if k.null_count < len(k))])
     rows = find_representatives(group_ids, group_count)
-    return {name: key.take(rows) for name, key in keys.items()}, group_ids, group_count
+    return dict(zip(keys, take_arrays(keys.values(), rows), strict=True)), group_ids, group_count
 
 
 class Differences:
@@ -47,7 +47,7 @@ class Differences:
     def __init__(self, aggregate: Aggregate, layouts: Mapping[str, RelationLayout]) -> None:
         self._aggregate, layout = aggregate, layouts[aggregate.name]
         self._input_layouts = [layouts[name] for name in aggregate.inputs]
-        self._state_schema = layout.schema
+        self._state_types = {item.name: item.type for item in layout.schema}
         names, key_count = list(layout.stored_names.values()), len(aggregate.partition_by)
         self.key_names, self.count_name = names[:key_count], names[key_count]
         self._accumulators = dict(zip(names[key_count:], aggregate.accumulators, strict=True))
@@ -62,6 +62,7 @@ class Differences:
             for item in map(layout.schema.field, [*names, *error_names])
         ]
         self.schema = pa.schema([*fields, *((_get_priority_name(n), pa.int8()) for n in self._value_names)])
+        self._types = {item.name: item.type for item in self.schema}
 
     def list_input_names(self, input_index: int) -> list[str]:
         """Return the stored columns that `reduce_rows` reads."""
@@ -90,7 +91,7 @@ class Differences:
                     np.where(is_deleted, _DELETED, _ADDED), pa.int8()
                 )
             else:
-                result_type = self.schema.field(name).type
+                result_type = self._types[name]
                 columns[name] = compute_differences(
                     item, values, deleted_count, group_ids, group_count, result_type
                 )
@@ -98,10 +99,10 @@ class Differences:
 
     def build_table(self, columns: dict[str, pa.Array]) -> pa.Table:
         row_count = len(columns[self.key_names[0]])
-        missing = {
-            item.name: pa.nulls(row_count, item.type) for item in self.schema if item.name not in columns
-        }
-        return pa.table(columns | missing, schema=self.schema)
+        arrays = [
+            columns[n] if n in columns else pa.nulls(row_count, item) for n, item in self._types.items()
+        ]
+        return pa.Table.from_arrays(arrays, schema=self.schema)
 
     def add_tables(self, tables: Sequence[pa.Table]) -> pa.Table:
         """Return one difference for each group."""
@@ -112,7 +113,7 @@ class Differences:
             return table
         for name in self._sum_names:
             parts = [(get_array(table, name), group_ids)]
-            columns[name] = add_differences(parts, group_count, self.schema.field(name).type)
+            columns[name] = add_differences(parts, group_count, self._types[name])
         for name in self._value_names:
             priorities = get_array(table, _get_priority_name(name)).fill_null(_NO_CHANGE)
             rows = _find_maximum_rows(priorities.to_numpy(), group_ids, group_count)
@@ -136,10 +137,10 @@ class Differences:
     def add_to_state(self, differences: pa.Table, stored: pa.Table, rows: Indexes) -> dict[str, pa.Array]:
         """Return the new state of each group of `differences`, whose `rows` have the states `stored`."""
         group_ids = np.arange(differences.num_rows)
-        columns = {n: get_array(differences, n) for n in self.schema.names if n in self._state_schema.names}
+        columns = {n: get_array(differences, n) for n in self._types if n in self._state_types}
         for name in self._sum_names:
             parts = [(columns[name], group_ids), (get_array(stored, name), rows)]
-            columns[name] = add_differences(parts, len(group_ids), self._state_schema.field(name).type)
+            columns[name] = add_differences(parts, len(group_ids), self._state_types[name])
         for name in self._value_names:
             priorities = get_array(differences, _get_priority_name(name)).fill_null(_NO_CHANGE).to_numpy()
             [kept] = (priorities[rows] == _NO_CHANGE).nonzero()

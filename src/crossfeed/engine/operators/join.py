@@ -10,7 +10,7 @@ deleted tuples. Any other records its output rows in a lineage, and takes the de
 import itertools
 import math
 from abc import abstractmethod
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Generator, Hashable, Iterator, Sequence
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -31,7 +31,7 @@ from crossfeed.engine.relations.layout import get_lineage_name
 from crossfeed.engine.relations.relation import Relation
 from crossfeed.engine.step import Step, StepContext
 from crossfeed.model.deltas import Delta
-from crossfeed.model.hot_keys import NO_HOT_KEYS, KeyDigests
+from crossfeed.model.hot_keys import NO_HOT_KEYS, HotKeyReport, KeyDigests
 from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import Stage
 from crossfeed.model.row_errors import ErrorSample
@@ -48,6 +48,11 @@ class TupleChanges(NamedTuple):
     evaluator: TupleEvaluator
     batches: Iterator[tuple[Tuples, Tuples]]
     is_single_batch: bool
+    shared_searches: dict[Hashable, Tuples] | None = None
+
+    def get_shared_searches(self) -> dict[Hashable, Tuples]:
+        """Return where to keep what is derived from a batch. Only a single one can be shared."""
+        return self.shared_searches if self.shared_searches is not None and self.is_single_batch else {}
 
 
 class JoinOperator(Operator):
@@ -99,6 +104,16 @@ class JoinOperator(Operator):
 
     def _run_stage(self, context: StepContext, deltas: Sequence[Delta | None]) -> Rounds:
         step = context.step
+        is_filling, has_hot_inputs = (
+            self._stage.name in step.fills,
+            self._hot_keys.has_hot_inputs(step.hot_keys),
+        )
+        if not (any(deltas) or is_filling or has_hot_inputs):
+            self._driver.clear_cache()
+            for name in self._hot_keys.spreadable_names:  # All ranges must report on the same relations.
+                context.hot_key_reports[name].append(HotKeyReport({}, ()))
+            yield from self._emit_changes(context, None)
+            return
         copies = yield from self._hot_keys.exchange_copies(step.hot_keys)
         with self._hot_keys.include_copies(step.hot_keys, copies):
             reports = self._hot_keys.build_reports(step.hot_keys, step.hot_key_row_count, step.first_row_id)
@@ -150,14 +165,15 @@ class JoinOperator(Operator):
                 ((item, no_tuples) for item in deleted), ((no_tuples, item) for item in added)
             )
 
+        changes = TupleChanges(driver, join.evaluator, pairs, is_single_batch, searches)
+
         def select_changed(deleted: Tuples, added: Tuples) -> tuple[Tuples, Tuples]:
             has_pairs = drops_unchanged and len(deleted[0]) and len(added[0])
             if has_pairs and not any(map(join.evaluator.may_have_errors, (deleted, added))):
-                pairings = searches if searches is not None and is_single_batch else {}
-                return self._update_filter.drop_unchanged(deleted, added, pairings)
+                return self._update_filter.drop_unchanged(deleted, added, changes.get_shared_searches())
             return self._hot_keys.select_own_tuples(deleted), self._hot_keys.select_own_tuples(added)
 
-        return TupleChanges(driver, join.evaluator, itertools.starmap(select_changed, pairs), is_single_batch)
+        return changes._replace(batches=itertools.starmap(select_changed, pairs))
 
     def _iterate_deltas(self, step: Step, changes: TupleChanges) -> Iterator[tuple[Delta, pa.Array]]:
         """Yield each batch's delta, and the cause of the error in each of its inserted rows."""

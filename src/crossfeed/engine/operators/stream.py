@@ -14,7 +14,7 @@ from crossfeed.engine.joins.fill import DriverDelta
 from crossfeed.engine.joins.tuple_evaluator import EvaluatedTuples, TupleEvaluator
 from crossfeed.engine.joins.tuples import Tuples, take_tuples
 from crossfeed.engine.operators.base import OperatorResult, OperatorRun, RangeState
-from crossfeed.engine.operators.join import JoinOperator, Rounds
+from crossfeed.engine.operators.join import JoinOperator, Rounds, TupleChanges
 from crossfeed.engine.relations.relation import UNCHANGED, SignedRows
 from crossfeed.engine.step import StepContext
 from crossfeed.model.deltas import Delta
@@ -38,15 +38,23 @@ class StreamOperator(JoinOperator):
             return
         changes = self._find_changes(context, driver)
         for deleted, added in changes.batches:
-            old = self._evaluate_deleted(changes.evaluator, deleted)
-            new = self._store_errors(changes.evaluator.evaluate_tuples(added))
-            if len(old[0]) or len(new[0]):
-                arrays = map(pa.concat_arrays, zip(old, new, strict=True)) if len(old[0]) else new
-                rows = SignedRows(
-                    dict(zip(self._layout.stored_names.values(), arrays, strict=True)), len(old[0])
-                )
+            arrays, deleted_count = self._evaluate_batch(changes, deleted, added)
+            if len(arrays[0]):
+                columns = dict(zip(self._layout.stored_names.values(), arrays, strict=True))
                 for listener in self._errors.stream_listeners:
-                    listener(rows, context)
+                    listener(SignedRows(columns, deleted_count), context)
+
+    def _evaluate_batch(
+        self, changes: TupleChanges, deleted: Tuples, added: Tuples
+    ) -> tuple[list[pa.Array], int]:
+        """Return the outputs of the rows without an error, and the number of deleted ones, which lead."""
+        if len(self._errors.error_slots) == 0:
+            tuples = self._reader.concatenate_changes(deleted, added, changes.get_shared_searches())
+            if result := changes.evaluator.try_evaluate_changes(tuples, len(deleted[0])):
+                return result
+        old = self._evaluate_deleted(changes.evaluator, deleted)
+        new = self._store_errors(changes.evaluator.evaluate_tuples(added))
+        return list(map(pa.concat_arrays, zip(old, new, strict=True))), len(old[0])
 
     def _evaluate_deleted(self, evaluator: TupleEvaluator, tuples: Tuples) -> list[pa.Array]:
         """Delete the stored errors of `tuples`, and return the outputs of the others."""

@@ -4,20 +4,28 @@ import weakref
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes
+from crossfeed.columnar.arrays import Indexes, take_arrays
+from crossfeed.columnar.indexed_table import NO_SLOTS
+
+_MAX_CHEAP_CONCATENATION_LENGTH = 4096
 
 ReadColumns = Callable[[Sequence[str], Indexes], list[pa.Array]]
 
 
 class _Entry(NamedTuple):
-    """If the slots are `parent[indexes]`, they take the columns that `parent` has or is worth reading."""
+    """If the slots are `parent[indexes]`, they take the columns that `parent` has or is worth reading.
+
+    If they are the concatenation of `parts`, so are their columns.
+    """
 
     reference: "weakref.ref[Indexes]"
     columns: dict[str, pa.Array]
     parent: Indexes | None = None
-    indexes: Indexes | None = None
+    indexes: Indexes = NO_SLOTS
+    parts: tuple[Indexes, ...] = ()
 
 
 class ColumnCache:
@@ -41,27 +49,43 @@ class ColumnCache:
             self._entries[id(selected)] = _Entry(self._watch_slots(selected), {}, slots, indexes)
         return selected
 
+    def concatenate_slots(self, *parts: Indexes) -> Indexes:
+        slots = np.concatenate(parts)
+        if all(id(part) in self._entries for part in parts):
+            self._entries[id(slots)] = _Entry(self._watch_slots(slots), {}, parts=parts)
+        return slots
+
     def read_columns(self, names: Sequence[str], slots: Indexes, read_records: ReadColumns) -> list[pa.Array]:
         if (entry := self._entries.get(id(slots))) is None:
             return read_records(names, slots)
-        missing = [name for name in names if name not in entry.columns]
-        if missing and entry.parent is not None:
-            is_dense = 2 * len(slots) >= len(entry.parent)
-            taken = [name for name in missing if is_dense or self._has_column(name, entry.parent)]
-            arrays = self.read_columns(taken, entry.parent, read_records)
-            entry.columns.update(zip(taken, (array.take(entry.indexes) for array in arrays), strict=True))
-            missing = [name for name in missing if name not in taken]
-        if missing:
-            if entry.parent is None:  # A further column costs far less than a further pass.
-                missing = list(self.shared_names.union(missing).difference(entry.columns))
-            entry.columns.update(zip(missing, read_records(missing, slots), strict=True))
-        return [entry.columns[name] for name in names]
+        columns = entry.columns
+        if missing := [name for name in names if name not in columns]:
+            columns.update(self._read_missing(missing, slots, entry, read_records))
+        return [columns[name] for name in names]
 
     def clear(self) -> None:
         self._entries.clear()
 
+    def _read_missing(
+        self, names: list[str], slots: Indexes, entry: _Entry, read_records: ReadColumns
+    ) -> dict[str, pa.Array]:
+        if entry.parts:
+            parts = [self.read_columns(names, part, read_records) for part in entry.parts]
+            return dict(zip(names, map(pa.concat_arrays, zip(*parts, strict=True)), strict=True))
+        columns = {}
+        if entry.parent is None:  # A further column costs far less than a further pass.
+            names = list(self.shared_names.union(names).difference(entry.columns))
+        else:
+            is_dense = 2 * len(slots) >= len(entry.parent)
+            taken = [name for name in names if is_dense or self._has_column(name, entry.parent)]
+            arrays = take_arrays(self.read_columns(taken, entry.parent, read_records), entry.indexes)
+            columns = dict(zip(taken, arrays, strict=True))
+            names = [name for name in names if name not in columns]
+        return columns | dict(zip(names, read_records(names, slots), strict=True)) if names else columns
+
     def _has_column(self, name: str, slots: Indexes) -> bool:
-        return name in self._entries[id(slots)].columns
+        entry = self._entries[id(slots)]
+        return name in entry.columns or (bool(entry.parts) and len(slots) <= _MAX_CHEAP_CONCATENATION_LENGTH)
 
     def _watch_slots(self, slots: Indexes) -> "weakref.ref[Indexes]":
         entries, key = self._entries, id(slots)
