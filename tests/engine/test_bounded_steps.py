@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 
 from crossfeed.engine.dataflow import Dataflow
+from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.local_steps import run_local_step
 from crossfeed.engine.step import Step
 from crossfeed.model.changes import Changes
@@ -100,3 +101,51 @@ def test_memory_does_not_follow_the_joined_rows(sql, row_counts):
     finally:
         tracemalloc.stop()
     assert max(sizes) < 20_000 and peak_size < 4 << 20  # The slots alone of 2M changed tuples take 32 MB.
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT id, sum(v) OVER (ORDER BY id) AS total, lag(v) OVER (ORDER BY id) AS last FROM db.a",
+        "SELECT id, rank() OVER (PARTITION BY k ORDER BY v) n, max(v) OVER (PARTITION BY k) m FROM db.a",
+        "SELECT id, sum(k) OVER (ORDER BY v RANGE BETWEEN 3 PRECEDING AND 2 FOLLOWING) AS total FROM db.a",
+        "SELECT id, v FROM db.a ORDER BY v, id LIMIT 5",
+        "SELECT id, k FROM db.a QUALIFY row_number() OVER (PARTITION BY k ORDER BY v, id) <= 40",
+        "SELECT k, median(v) AS middle, bit_xor(v) AS bits FROM db.a GROUP BY k",
+        "SELECT a.id, b.v FROM db.a ASOF JOIN db.a AS b ON a.v >= b.id",
+    ],
+)
+def test_ordered_operator_is_exact_in_batches(sql):
+    rows = "SELECT range, range % 5 // 3 + range % 7 // 6, hash(range) % 300 FROM range(600)"
+    tables = LiteralTables(a=("id BIGINT; k BIGINT; v BIGINT", 1000, rows))
+    cluster = tables.load_view(sql)
+    cluster.memory_limit = 20_000
+    for change in (
+        "v = v - 1 WHERE id = 0",
+        "v = 300 - v WHERE id % 4 > 0",
+        "k = id % 9",
+        "v = v + 150 WHERE v < 60",
+    ):
+        tables.database.execute(f"UPDATE db.a SET {change}")
+        tables.upsert_tables(cluster)
+        assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
+
+
+def test_memory_does_not_follow_the_rows_of_a_running_sum():
+    def run_step(values):
+        changes = Changes.from_rows(pa.table({"id": np.arange(len(values)), "v": values}))
+        step = Step(10**6 * len(sizes) + 1, False, True, memory_limit=2 << 20)
+        run_local_step([dataflow], step, {(plan.mirrors[0].name, 0): changes}, write_delta=lambda *_: None)
+
+    def record_size(evaluator, sql, rows):
+        sizes.append(rows.num_rows)
+        return evaluate_query(evaluator, sql, rows)
+
+    table = build_table("db.a", "id BIGINT; v BIGINT", 1000)
+    plan, sizes = plan_sql("SELECT id, sum(v) OVER (ORDER BY id) AS total FROM db.a", [table]), []
+    dataflow, evaluate_query = Dataflow([plan], [ALL_PARTITIONS], 0), ExpressionEvaluator.evaluate_query
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(ExpressionEvaluator, "evaluate_query", record_size)
+        run_step(np.ones(50_000, np.int64))
+        run_step([2])
+    assert sum(sizes) >= 100_000 and max(sizes) < 10_000

@@ -182,6 +182,16 @@ def expand_ranges(starts: Indexes, lengths: Indexes) -> Indexes:
     return np.repeat(starts - (np.cumsum(lengths) - lengths), lengths) + np.arange(lengths.sum())
 
 
+def split_by_value(values: np.ndarray, max_count: int) -> list[Indexes | slice]:
+    """Return batches of about `max_count` indexes of `values`, with all that have one value in the same."""
+    if len(values) <= max_count:
+        return [slice(None)]
+    order = np.argsort(values, kind="stable")
+    ordered = values[order]
+    starts = np.unique(np.searchsorted(ordered, ordered[max_count::max_count]))
+    return [*np.split(order, starts[starts > 0])]
+
+
 def iterate_equal_pairs(
     left: Indexes, right: Indexes, max_pair_count: int
 ) -> Iterator[tuple[Indexes, Indexes]]:

@@ -62,6 +62,8 @@ def test_random_view_is_exact_at_every_version(seed, generate_view, tmp_path):
     tables = ChangingTables(random)
     print(sql := generate_view(random, has_ties))
     cluster = RestartableCluster(plan_sql(sql, tables.descriptions), random.randint(1, 3), random)
+    if seed % 2:  # A batch has 2 to 10 rows.
+        cluster.memory_limit = 1500 * (1 + seed % 3)
     tables.upsert_tables(cluster)
     for _ in range(12):
         changes = tables.change_tables(cluster.plan)

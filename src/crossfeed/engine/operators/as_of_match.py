@@ -4,7 +4,7 @@ A changed left row seeks its predecessor on the right. A right row that comes or
 only the left rows from `t` up to the next right row, and none if another right row keeps that time.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import partial
 
 import numpy as np
@@ -65,18 +65,20 @@ class AsOfMatchOperator(LocalOperator):
         self._left_rows.clear()
         self._right_rows.clear()
 
-    def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
+    def iterate_deltas(self, batch_row_count: int) -> Iterator[Delta]:
         left, changes = self._left, self._left_rows.apply_step()
         affected = self._find_affected_rows(self._right_rows.apply_step())
-        old = self._left_rows.read_entries(expand_ranges(affected.starts, affected.ends - affected.starts))
-        old = old[UNCHANGED[left.states[get_slots(old)]]]
-        added = changes[~BEFORE_STEP[left.states[get_slots(changes)]]]
-        updates = Delta(left.read_rows(left.key_names, get_slots(old)), self._match_rows(old))
-        updates = self.relation.cancel_updates(updates)
-        return Delta.from_tables(
-            [left.read_rows(left.key_names, left.deleted), updates.deleted],
-            [self._match_rows(added), updates.inserted],
-        )
+        yield from self.iterate_deletes(left, batch_row_count)
+        for start in range(0, len(changes), batch_row_count):
+            batch = changes[start : start + batch_row_count]
+            yield Delta.from_tables(
+                [], [self._match_rows(batch[~BEFORE_STEP[left.states[get_slots(batch)]]])]
+            )
+        for starts, ends in affected.split_at(affected.find_cuts(batch_row_count)):
+            old = self._left_rows.read_entries(expand_ranges(starts, ends - starts))
+            old = old[UNCHANGED[left.states[get_slots(old)]]]
+            updates = Delta(left.read_rows(left.key_names, get_slots(old)), self._match_rows(old))
+            yield self.relation.cancel_updates(updates)
 
     def sample_errors(self) -> ErrorSample:
         key_names = self._operation.right_columns[: self._key_count]

@@ -1,15 +1,21 @@
 """The interface of operators: from the deltas of their inputs to an output delta and errors."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Generator, Mapping, Sequence
+from collections.abc import Collection, Generator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Indexes, find_members, get_arrays
+from crossfeed.columnar.indexed_table import NO_SLOTS
 from crossfeed.engine.distribution.routing import Delivery, Router
 from crossfeed.engine.expressions import ExpressionEvaluator
+from crossfeed.engine.joins.tuples import split_tuples
 from crossfeed.engine.mirrors.partial_mirror import Lookups
 from crossfeed.engine.relations.layout import RelationLayout
-from crossfeed.engine.relations.relation import Relation
+from crossfeed.engine.relations.relation import UNCHANGED, Relation
 from crossfeed.engine.step import Step, StepContext
 from crossfeed.model.deltas import Delta
 from crossfeed.model.operations import Operation
@@ -74,12 +80,7 @@ class Operator(ABC):
 
 
 class LocalOperator(Operator):
-    """An operator whose output rows, which `relation` holds, stay in the range of its input rows.
-
-    If it `is_linear`, each input row has output rows of its own, so it runs in batches.
-    """
-
-    is_linear = False
+    """An operator whose output rows, which `relation` holds, stay in the range of its input rows."""
 
     def __init__(self, operation: Operation, state: RangeState) -> None:
         self._input_relations = [state.relations[name] for name in operation.inputs]
@@ -88,8 +89,8 @@ class LocalOperator(Operator):
         self.relation.create_index(self.relation.key_names)
 
     @abstractmethod
-    def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
-        """Called only if an input has changed."""
+    def iterate_deltas(self, batch_row_count: int) -> Iterator[Delta]:
+        """Yield the output's delta in parts, if an input has changed. Each is applied before the next."""
 
     def sample_errors(self) -> ErrorSample:
         """Return the errors of the inputs that the output's rows cannot carry."""
@@ -100,14 +101,39 @@ class LocalOperator(Operator):
 
     def run_step(self, context: StepContext, deltas: Sequence[Delta | None]) -> OperatorRun:
         yield from ()
-        if self.is_linear:
-            for index, relation in enumerate(self._input_relations):
-                delta = relation.read_delta()
-                for part in (
-                    delta.split(context.get_batch_row_count([relation, self.relation])) if delta else ()
-                ):
-                    parts = [part if other == index else None for other in range(len(deltas))]
-                    self.relation.apply_delta(self.compute_delta(parts))
-        elif any(deltas):
-            self.relation.apply_delta(self.compute_delta(deltas))
+        if any(deltas):
+            input_size = max(relation.estimate_row_size() for relation in self._input_relations)
+            for delta in self.iterate_deltas(context.get_batch_row_count([self.relation], input_size)):
+                self.relation.apply_delta(delta)
         return OperatorResult(self.relation.read_delta(), ViewErrors(self.sample_errors()))
+
+    def iterate_deletes(self, source: Relation, batch_row_count: int) -> Iterator[Delta]:
+        """Delete the output rows that have the keys of the deleted rows of `source`."""
+        for [slots] in split_tuples([source.deleted], batch_row_count):
+            yield Delta.from_tables([source.read_rows(source.key_names, slots)], [])
+
+    def replace_rows(self, old_slots: Indexes, batches: Iterable[pa.Table]) -> Iterator[Delta]:
+        """Write `batches`, except for rows that are stored already, and delete the other `old_slots`.
+
+        A row may have the key of one that is not in `old_slots`, and then replaces that too.
+        """
+        relation, key_names, matched = self.relation, self.relation.key_names, [NO_SLOTS]
+        for rows in batches:
+            matched.append(relation.probe(key_names, get_arrays(rows, key_names), UNCHANGED)[1])
+            yield relation.cancel_updates(Delta(relation.read_rows(key_names, matched[-1]), rows))
+        for [slots] in split_tuples([old_slots[~find_members(old_slots, np.concatenate(matched))]]):
+            yield Delta.from_tables([relation.read_rows(key_names, slots)], [])
+
+
+class LinearOperator(LocalOperator):
+    """Each input row has output rows of its own."""
+
+    @abstractmethod
+    def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
+        """`deltas` has a part of one input's delta."""
+
+    def iterate_deltas(self, batch_row_count: int) -> Iterator[Delta]:
+        deltas = [relation.read_delta() for relation in self._input_relations]
+        for index, delta in enumerate(deltas):
+            for part in delta.split(batch_row_count) if delta else ():
+                yield self.compute_delta([part if other == index else None for other in range(len(deltas))])

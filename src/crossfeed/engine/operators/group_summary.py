@@ -1,16 +1,23 @@
 """The operator of a `GroupSummary`. Its input has all rows of a group in one partition.
 
-DuckDB aggregates all changed groups again in one query, and the results are compared with the stored ones.
+DuckDB aggregates each batch of changed groups again, and the results are compared with the stored ones.
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from fractions import Fraction
 
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, compare_arrays, expand_ranges, get_arrays, normalize_key
+from crossfeed.columnar.arrays import (
+    Indexes,
+    compare_arrays,
+    expand_ranges,
+    get_arrays,
+    normalize_key,
+    split_by_value,
+)
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.engine.operators.base import LocalOperator, RangeState
 from crossfeed.engine.ordering.sorted_rows import GROUP_SIZE, KeyColumns, SortedRows, SortKey, get_slots
@@ -46,17 +53,17 @@ class GroupSummaryOperator(LocalOperator):
         self._calls = [call.format_sql([values[name] for name in call.arguments]) for call in operation.calls]
         self.relation.create_index(_HASH_INDEX)
 
-    def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
+    def iterate_deltas(self, batch_row_count: int) -> Iterator[Delta]:
         rows = self._input
         hashes = rows.read_column(GROUP_HASH_COLUMN, np.concatenate([rows.deleted, rows.added])).unique()
         _, old_slots = self.relation.probe(_HASH_INDEX, [hashes], UNCHANGED)
-        _, slots = rows.probe(_HASH_INDEX, [hashes], AFTER_STEP)
-        group_ids, _ = assign_group_ids_by_hash(rows.read_columns(self._group_names, slots))
-        return self._replace_groups(old_slots, [self._aggregate_rows(slots, group_ids)])
+        hash_indexes, slots = rows.probe(_HASH_INDEX, [hashes], AFTER_STEP)
+        batches = (slots[part] for part in split_by_value(hash_indexes, batch_row_count))
+        return self.replace_rows(old_slots, map(self._aggregate_groups, batches))
 
-    def _replace_groups(self, old_slots: Indexes, parts: Sequence[pa.Table]) -> Delta:
-        deleted = self.relation.read_rows(self.relation.key_names, old_slots)
-        return self.relation.cancel_updates(Delta(deleted, pa.concat_tables(parts)))
+    def _aggregate_groups(self, slots: Indexes) -> pa.Table:
+        group_ids, _ = assign_group_ids_by_hash(self._input.read_columns(self._group_names, slots))
+        return self._aggregate_rows(slots, group_ids)
 
     def _aggregate_rows(self, slots: Indexes, group_ids: Indexes) -> pa.Table:
         if len(slots) == 0:
@@ -103,19 +110,24 @@ class QuantileOperator(GroupSummaryOperator):
     def clear_caches(self) -> None:
         self._rows.clear()
 
-    def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
+    def iterate_deltas(self, batch_row_count: int) -> Iterator[Delta]:
         rows, changes = self._rows, self._rows.apply_step()
         starts, ends = rows.find_range(changes, GROUP_SIZE).merge_overlaps()
         is_large = ends - starts > _MAX_RECOMPUTED_ROW_COUNT
         sizes = (ends - starts)[~is_large]
         slots = rows.read_slots(expand_ranges(starts[~is_large], sizes))
-        parts = [self._aggregate_rows(slots, np.repeat(np.arange(len(sizes)), sizes))]
-        if len(starts := starts[is_large]):
-            first = rows.read_entries(starts)
-            counts = rows.find_value_ends(first) - starts
-            results = [self._compute_quantile(index, starts, counts) for index in range(len(self._calls))]
-            parts.append(self._build_rows(get_slots(first), results))
-        return self._replace_groups(self._find_stored_groups(get_slots(changes)), parts)
+
+        def iterate_groups() -> Iterator[pa.Table]:
+            group_ids = np.repeat(np.arange(len(sizes)), sizes)
+            for part in split_by_value(group_ids, batch_row_count):
+                yield self._aggregate_rows(slots[part], group_ids[part])
+            if len(large := starts[is_large]):
+                first = rows.read_entries(large)
+                counts = rows.find_value_ends(first) - large
+                results = [self._compute_quantile(index, large, counts) for index in range(len(self._calls))]
+                yield self._build_rows(get_slots(first), results)
+
+        return self.replace_rows(self._find_stored_groups(get_slots(changes)), iterate_groups())
 
     def _compute_quantile(self, index: int, starts: Indexes, counts: Indexes) -> pa.Array:
         """DuckDB interpolates, so that the digits are those that it gives for the whole group."""

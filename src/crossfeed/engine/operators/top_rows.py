@@ -4,19 +4,21 @@ A changed group is ranked again, and the result is compared with the stored one.
 For one of n rows, a cache holds a *prefix* of its order that is sqrt(n) rows longer than the limit. Without
 the deleted rows, and with the added rows that sort before its last one, it is still a prefix. The group is
 read again only once that is shorter than the limit. A large group is then put into `SortedRuns`, which supply
-its later prefixes.
+its later prefixes. Groups are ranked in batches, and one that exceeds a batch is first cut to its prefix.
 """
 
-from collections.abc import Sequence
+import math
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.columnar.arrays import Indexes, Mask, find_members
+from crossfeed.columnar.arrays import Indexes, Mask, find_members, split_by_value
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
-from crossfeed.columnar.indexed_table import ANY_STATE, NO_SLOTS, IndexedTable
+from crossfeed.columnar.indexed_table import ANY_STATE, NO_LIMIT, NO_SLOTS, IndexedTable
+from crossfeed.engine.joins.tuples import split_tuples
 from crossfeed.engine.operators.base import LocalOperator, RangeState
 from crossfeed.engine.ordering.sorted_runs import SortedRuns
 from crossfeed.engine.ordering.sorting import compute_ranks, sort_columns
@@ -68,33 +70,20 @@ class TopRowsOperator(LocalOperator):
         self.relation.create_index(_HASH_INDEX)
         self._prefixes = IndexedTable(_PREFIX_SCHEMA)
         self._runs = SortedRuns(self._input)
+        self._batch_row_count = NO_LIMIT
 
     def clear_caches(self) -> None:
         self._runs = SortedRuns(self._input)
         if len(self._prefixes.states) > 1:
             self._prefixes = IndexedTable(_PREFIX_SCHEMA)
 
-    def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
+    def iterate_deltas(self, batch_row_count: int) -> Iterator[Delta]:
+        self._batch_row_count = batch_row_count
         changed = np.concatenate([self._input.deleted, self._input.added])
-        changed_hashes = self._read_hashes(changed)
-        self._runs.add_rows(self._input.added, changed_hashes[len(self._input.deleted) :])
-        hashes = pa.array(changed_hashes).unique()
-        cached = self._rank_prefixes(changed, changed_hashes, hashes)
-        unknown = hashes.filter(~find_members(hashes.to_numpy(), self._read_hashes(cached.slots)))
-        slots, ranks, capacities = map(np.concatenate, zip(cached, self._rank_groups(unknown), strict=True))
-
-        is_cached, is_kept = ranks < capacities, ranks < self._operation.limit
-        prefixes = [self._read_hashes(slots[is_cached]), slots[is_cached], capacities[is_cached]]
-        self._prefixes.insert(pa.table(prefixes, schema=_PREFIX_SCHEMA), 1)
-        rows = self._input.read_rows(self._input.schema.names, slots[is_kept])
-        if (is_deferred := self._find_deferred_errors(slots[is_kept])).any():
-            masks = pc.bit_wise_or(rows[ERROR_MASK_COLUMN], is_deferred * EXISTENCE_BIT)
-            rows = rows.set_column(rows.column_names.index(ERROR_MASK_COLUMN), ERROR_MASK_COLUMN, masks)
-        _, old_slots = self.relation.probe(_HASH_INDEX, [hashes], UNCHANGED)
-        old_keys = self.relation.read_rows(self.relation.key_names, old_slots)
-        return self.relation.cancel_updates(
-            Delta(old_keys, rows.append_column(self._rank_name, [ranks[is_kept] + 1]))
-        )
+        hashes = self._read_hashes(changed)
+        self._runs.add_rows(self._input.added, hashes[len(self._input.deleted) :])
+        for part in split_by_value(hashes, batch_row_count):
+            yield from self._rank_changed_groups(changed[part], hashes[part])
 
     def sample_errors(self) -> ErrorSample:
         if not self._operation.reports_errors:
@@ -103,6 +92,36 @@ class TopRowsOperator(LocalOperator):
             return sample_cell_errors(self._input, self._input_layout, self._operation.partition_by)
         names = [*self._operation.partition_by, *self._deciding_names]
         return sample_deciding_errors(self._input, self._input_layout, names)
+
+    def _rank_changed_groups(self, changed: Indexes, changed_hashes: np.ndarray) -> Iterator[Delta]:
+        hashes = pa.array(changed_hashes).unique()
+        cached = self._rank_prefixes(changed, changed_hashes, hashes)
+        unknown = hashes.filter(~find_members(hashes.to_numpy(), self._read_hashes(cached.slots)))
+        slots, ranks, capacities = map(np.concatenate, zip(cached, *self._rank_groups(unknown), strict=True))
+
+        is_cached, is_kept = ranks < capacities, ranks < self._operation.limit
+        prefixes = [self._read_hashes(slots[is_cached]), slots[is_cached], capacities[is_cached]]
+        self._prefixes.insert(pa.table(prefixes, schema=_PREFIX_SCHEMA), 1)
+        _, old_slots = self.relation.probe(_HASH_INDEX, [hashes], UNCHANGED)
+        batches = split_tuples([slots[is_kept], ranks[is_kept]], self._batch_row_count)
+        return self.replace_rows(old_slots, (self._build_rows(*batch) for batch in batches))
+
+    def _build_rows(self, slots: Indexes, ranks: Indexes) -> pa.Table:
+        rows = self._input.read_rows(self._input.schema.names, slots)
+        if (is_deferred := self._find_deferred_errors(slots)).any():
+            masks = pc.bit_wise_or(rows[ERROR_MASK_COLUMN], is_deferred * EXISTENCE_BIT)
+            rows = rows.set_column(rows.column_names.index(ERROR_MASK_COLUMN), ERROR_MASK_COLUMN, masks)
+        return rows.append_column(self._rank_name, [ranks + 1])
+
+    def _truncate_groups(self, slots: Indexes, row_count: int) -> Indexes:
+        """Return the first `row_count` of `slots` in each group, sorting one batch at a time."""
+        kept, start = NO_SLOTS, 0
+        while start < len(slots):
+            end = start + max(self._batch_row_count, len(kept))
+            kept, start = np.concatenate([kept, slots[start:end]]), end
+            order, group_ids = self._sort_rows(kept)
+            kept = kept[order[compute_ranks(group_ids) < row_count]]
+        return kept
 
     def _find_deferred_errors(self, slots: Indexes) -> Mask:
         if not (self._operation.defers_errors and self._input.has_errors(slots)):
@@ -119,6 +138,10 @@ class TopRowsOperator(LocalOperator):
         self._prefixes.remove(entries)
         # The deleted rows take part, so that a group which has lost its whole prefix is noticed.
         changed = changed[find_members(changed_hashes, cached_hashes)]
+        if len(changed) > 2 * self._batch_row_count:
+            is_added = AFTER_STEP[self._input.states[changed]]
+            added = self._truncate_groups(changed[is_added], capacities.max())
+            changed = np.concatenate([self._truncate_groups(changed[~is_added], 1), added])
         slots = np.concatenate([cached_slots, changed])
         order, group_ids = self._sort_rows(slots)
         slots, capacities = slots[order], np.append(capacities, np.zeros(len(changed), np.int64))[order]
@@ -136,22 +159,30 @@ class TopRowsOperator(LocalOperator):
         group_ids = group_ids[is_known]
         return _Ranking(slots[is_known], compute_ranks(group_ids), capacities[last_rows[group_ids]])
 
-    def _rank_groups(self, hashes: pa.Array) -> _Ranking:
-        limit, parts = self._operation.limit, [NO_SLOTS]
+    def _rank_groups(self, hashes: pa.Array) -> Iterator[_Ranking]:
+        limit, parts = self._operation.limit, []
         is_indexed = self._runs.find_indexed(hashes.to_numpy())
         for index in np.flatnonzero(is_indexed):
             row_count = limit + _INDEXED_EXCESS_ROW_COUNT
             slots = self._runs.find_first_rows(hashes[index].as_py(), row_count, self._sort_rows)
             is_indexed[index] = slots is not None
             parts += [] if slots is None else [slots]
-        slots = np.concatenate([*parts, self._find_rows(hashes.filter(~is_indexed))])
-        if len(slots) == 0:
-            return _Ranking()
-        order, group_ids = self._sort_rows(slots)
+        if len(slots := np.concatenate([NO_SLOTS, *parts])):
+            yield self._rank_rows(slots, _INDEXED_EXCESS_ROW_COUNT)
+        hash_indexes, slots = self._input.probe(_HASH_INDEX, [hashes.filter(~is_indexed)], AFTER_STEP)
+        for part in split_by_value(hash_indexes, self._batch_row_count) if len(slots) else ():
+            if len(batch := slots[part]) <= 2 * self._batch_row_count:
+                yield self._rank_rows(batch)
+            else:
+                excess_count = math.isqrt(len(batch)) + _MIN_CACHED_EXCESS_ROW_COUNT + 1
+                yield self._rank_rows(self._truncate_groups(batch, limit + excess_count), excess_count)
+
+    def _rank_rows(self, slots: Indexes, excess_count: int = 0) -> _Ranking:
+        """`slots` are whole groups, or else have the first `excess_count` rows beyond the limit of each."""
+        limit, (order, group_ids) = self._operation.limit, self._sort_rows(slots)
         sizes = np.bincount(group_ids)
-        excess_counts = np.sqrt(sizes).astype(np.int64)
-        excess_counts[group_ids[order < sum(map(len, parts))]] = _INDEXED_EXCESS_ROW_COUNT
-        capacities = (limit + excess_counts) * (sizes > limit + _MIN_CACHED_EXCESS_ROW_COUNT)
+        capacities = limit + (excess_count or np.sqrt(sizes).astype(np.int64))
+        capacities = capacities * (sizes > limit + _MIN_CACHED_EXCESS_ROW_COUNT)
         return _Ranking(slots[order], compute_ranks(group_ids), capacities[group_ids])
 
     def _find_rows(self, hashes: pa.Array) -> Indexes:

@@ -6,15 +6,13 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.engine.operators.base import LocalOperator, RangeState
+from crossfeed.engine.operators.base import LinearOperator, RangeState
 from crossfeed.model.deltas import Delta
 from crossfeed.model.operations import UnionAll
 
 
-class UnionAllOperator(LocalOperator):
+class UnionAllOperator(LinearOperator):
     """A row keeps its key, padded with zeros, and with its branch folded into the first column."""
-
-    is_linear = True
 
     def __init__(self, operation: UnionAll, state: RangeState) -> None:
         super().__init__(operation, state)

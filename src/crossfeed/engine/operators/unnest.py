@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import get_array, get_arrays
-from crossfeed.engine.operators.base import LocalOperator, RangeState
+from crossfeed.engine.operators.base import LinearOperator, RangeState
 from crossfeed.engine.relations.error_causes import sample_cell_errors
 from crossfeed.engine.relations.relation import UNCHANGED
 from crossfeed.model.deltas import Delta
@@ -15,10 +15,8 @@ from crossfeed.model.plan import Expression, InputColumn
 from crossfeed.model.row_errors import ErrorSample
 
 
-class UnnestOperator(LocalOperator):
+class UnnestOperator(LinearOperator):
     """An element's key is that of its row, followed by its number."""
-
-    is_linear = True
 
     def __init__(self, operation: Unnest, state: RangeState) -> None:
         super().__init__(operation, state)

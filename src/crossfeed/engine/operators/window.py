@@ -5,28 +5,31 @@ A changed row can alter only the results of the rows whose frames reach it. An o
 segments in one query, and only the rows whose result differs from the stored one are written. A function
 with a `continuation` needs no earlier rows, given the stored result of the row before a segment.
 For the same reason, a change stops affecting such a function at the first row whose result stays the same.
+
+Affected rows are written in batches, by ascending rank, so a batch continues from the results of the last.
+A function whose frame has no bound and no continuation needs a whole partition in one batch.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.columnar.arrays import Indexes, compare_arrays, expand_ranges, get_arrays
+from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays, expand_ranges, get_arrays
+from crossfeed.columnar.indexed_table import NO_LIMIT
 from crossfeed.engine.operators.base import LocalOperator, RangeState
 from crossfeed.engine.ordering.ordered_index import Entries
 from crossfeed.engine.ordering.sorted_rows import GROUP_SIZE, KeyColumns, Ranges, SortedRows, SortKey
 from crossfeed.engine.ordering.sorting import sort_columns
 from crossfeed.engine.relations.error_causes import sample_deciding_errors
-from crossfeed.engine.relations.relation import UNCHANGED
+from crossfeed.engine.relations.relation import AFTER_STEP, UNCHANGED
 from crossfeed.model.deltas import Delta
 from crossfeed.model.operations import Reach, Window
 from crossfeed.model.row_errors import ErrorSample
 from crossfeed.model.types import get_carried_type
 
-_BATCH_ROW_COUNT = 1 << 18
 # A continued function is evaluated for a suffix up to this length at once, and for a longer one in trials.
 _MAX_UNTRIED_LENGTH = 32
 _FIRST_TRIAL_LENGTH = 1
@@ -54,25 +57,22 @@ class WindowOperator(LocalOperator):
     def clear_caches(self) -> None:
         self._rows.clear()
 
-    def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
+    def iterate_deltas(self, batch_row_count: int) -> Iterator[Delta]:
         changes = self._rows.apply_step()
         parts = [
-            self._find_continued_rows(changes, reach)
+            self._find_continued_rows(changes, reach, batch_row_count)
             if reach.is_continued
             else self._find_neighbors(changes, changes, reach, reach.following, reach.preceding)
             for reach in self._functions
         ]
         affected = Ranges(*map(np.concatenate, zip(*parts, strict=True))).merge_overlaps()
-        batch_numbers = np.cumsum(affected.ends - affected.starts) // _BATCH_ROW_COUNT
-        batches = np.split(np.arange(len(batch_numbers)), np.flatnonzero(np.diff(batch_numbers)) + 1)
-        results = [self._update_rows(Ranges(affected.starts[i], affected.ends[i])) for i in batches if len(i)]
-        return Delta.from_tables(
-            [
-                self._input.read_rows(self._input.key_names, self._input.deleted),
-                *(d.deleted for d in results),
-            ],
-            [delta.inserted for delta in results],
-        )
+        del changes, parts
+        yield from self.iterate_deletes(self._input, batch_row_count)
+        if len(cuts := affected.find_cuts(batch_row_count)):
+            cuts = self._rows.find_starts(
+                self._rows.read_entries(cuts), min(map(self._get_batch_prefix_size, self._functions))
+            )
+        yield from map(self._update_rows, affected.split_at(cuts))
 
     def sample_errors(self) -> ErrorSample:
         if not self._operation.reports_errors:
@@ -81,12 +81,18 @@ class WindowOperator(LocalOperator):
         names = {*self._operation.partition_by, *self._order_names, *arguments} - {self._tie_breaker_name}
         return sample_deciding_errors(self._input, self._input_layout, filter(None, names))
 
-    def _find_continued_rows(self, changes: Entries, reach: Reach) -> Ranges:
+    def _get_batch_prefix_size(self, reach: Reach) -> int:
+        """Return the size of the prefix whose rows are in one batch, since their frames have them all."""
+        is_bounded = reach.following is not None and (reach.is_continued or reach.preceding is not None)
+        return self._rows.prefix_sizes[len(self._list_order_names(reach))] if is_bounded else GROUP_SIZE
+
+    def _find_continued_rows(self, changes: Entries, reach: Reach, batch_row_count: int) -> Ranges:
         """Return segments from `changes` that each end with their partition, or with unaltered results.
 
         A segment is evaluated as if no earlier change reached it. One that does grows until they merge.
+        One of over `batch_row_count` rows grows without a trial.
         """
-        rows, indexes, length = self._rows, self._functions[reach], _FIRST_TRIAL_LENGTH
+        rows, length = self._rows, _FIRST_TRIAL_LENGTH
         block_size = rows.prefix_sizes[len(self._list_order_names(reach))]
         starts, limits = rows.find_starts(changes, block_size), rows.find_ends(changes, GROUP_SIZE)
         is_long = limits - starts > _MAX_UNTRIED_LENGTH
@@ -100,20 +106,27 @@ class WindowOperator(LocalOperator):
             )
             if not is_tried.any():
                 break
-            tried = Ranges(segments.starts[is_tried], segments.ends[is_tried])
-            block_starts = rows.find_starts(last[is_tried], block_size)
-            ranks = expand_ranges(block_starts, tried.ends - block_starts)
-            names = [self._result_names[index] for index in indexes]
-            stored = self.relation.read_columns(names, self._find_stored_slots(rows.read_slots(ranks)))
-            pairs = zip(self._evaluate_functions(reach, indexes, tried, ranks), stored, strict=True)
-            is_altered = ~np.logical_and.reduce([compare_arrays(*pair) for pair in pairs])
-            is_growing = np.zeros(len(last), np.bool_)
-            is_growing[np.searchsorted(segments.ends, ranks[is_altered], side="right")] = True
-            length *= _TRIAL_GROWTH
+            is_growing = is_tried & (segments.ends - segments.starts > batch_row_count)
+            [tried] = (is_tried & ~is_growing).nonzero()
+            batch_numbers = np.cumsum(segments.ends[tried] - segments.starts[tried]) // batch_row_count
+            for batch in filter(len, np.split(tried, np.flatnonzero(np.diff(batch_numbers)) + 1)):
+                ranges = Ranges(segments.starts[batch], segments.ends[batch])
+                ranks = self._find_altered_ranks(reach, ranges, rows.find_starts(last[batch], block_size))
+                is_growing[np.searchsorted(segments.ends, ranks, side="right")] = True
+            length = min(length * _TRIAL_GROWTH, NO_LIMIT)
             settled_starts, ends = segments.starts[~is_growing], segments.ends.copy()
             ends[is_growing] = self._find_neighbors(last[is_growing], last[is_growing], reach, 0, length).ends
             segments = Ranges(segments.starts, ends).merge_overlaps()
         return segments
+
+    def _find_altered_ranks(self, reach: Reach, segments: Ranges, starts: Indexes) -> Indexes:
+        """Return the ranks, from `starts` to the ends of `segments`, whose stored results are outdated."""
+        ranks, indexes = expand_ranges(starts, segments.ends - starts), self._functions[reach]
+        names = [self._result_names[index] for index in indexes]
+        stored = self.relation.read_columns(names, self._find_stored_slots(self._rows.read_slots(ranks)))
+        pairs = zip(self._evaluate_functions(reach, indexes, segments, ranks), stored, strict=True)
+        is_equal: Mask = np.logical_and.reduce([compare_arrays(*pair) for pair in pairs])
+        return ranks[~is_equal]
 
     def _update_rows(self, affected: Ranges) -> Delta:
         ranks = expand_ranges(affected.starts, affected.ends - affected.starts)
@@ -230,7 +243,7 @@ class WindowOperator(LocalOperator):
 
     def _find_stored_slots(self, input_slots: Indexes) -> Indexes:
         keys = self._input.read_columns(self._input.key_names, input_slots)
-        return self.relation.probe(self.relation.key_names, keys, UNCHANGED)[1]
+        return self.relation.probe(self.relation.key_names, keys, AFTER_STEP)[1]
 
     def _read_keys(self, slots: Indexes) -> KeyColumns:
         key_count = len(self._operation.partition_by)

@@ -8,8 +8,9 @@ right for rows whose entries differ before the slot, and the others form a *bloc
 The index is a cache. After a restart or a rollback, the next step builds it again.
 """
 
+import itertools
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -65,6 +66,20 @@ class Ranges(NamedTuple):
         is_first = np.ones(len(starts), np.bool_)
         is_first[1:] = starts[1:] >= ends[:-1]
         return Ranges(starts[is_first], ends[np.roll(is_first, -1)])
+
+    def find_cuts(self, max_rank_count: int) -> Indexes:
+        """Return every `max_rank_count`-th rank within the result of `merge_overlaps`."""
+        offsets = np.cumsum(self.ends - self.starts)
+        cuts = np.arange(max_rank_count, offsets[-1] if len(offsets) else 0, max_rank_count)
+        indexes = np.searchsorted(offsets, cuts, side="right")
+        return self.ends[indexes] - (offsets[indexes] - cuts)
+
+    def split_at(self, cuts: Indexes) -> Iterator["Ranges"]:
+        """Yield the non-empty parts of the result of `merge_overlaps` between the ascending ranks `cuts`."""
+        for start, end in itertools.pairwise([0, *cuts.tolist(), np.iinfo(np.int64).max]):
+            part = slice(np.searchsorted(self.ends, start, side="right"), np.searchsorted(self.starts, end))
+            if start < end and part.start < part.stop:
+                yield Ranges(np.maximum(self.starts[part], start), np.minimum(self.ends[part], end))
 
 
 def _get_value_size(sql_type: str) -> int:
