@@ -128,8 +128,10 @@ class Dataflow:
 
     def apply_delta(self, relation_name: str, delta: Delta) -> None:
         """Apply, in place of steps, what another replica has computed."""
+        if self._last_version is not None or self._runs:  # Not once for each relation of a version.
+            self._runs = {}
+            self._clear_caches()
         self._last_version = None
-        self._clear_caches()
         self.relations[relation_name].apply_delta(delta)
         self.relations[relation_name].end_step()
 

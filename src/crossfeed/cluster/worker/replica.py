@@ -2,7 +2,7 @@
 
 import dataclasses
 from collections import defaultdict
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 from uuid import uuid4
@@ -30,9 +30,13 @@ from crossfeed.model.partitions import split_partitions
 from crossfeed.model.plan import Plan
 from crossfeed.model.row_errors import NO_ERRORS
 from crossfeed.model.spans import record_wait
-from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, prefetch_layers
+from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, Piece, prefetch_layers
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
+
+
+def _skip_pause() -> None:
+    pass
 
 
 class Replica:
@@ -63,11 +67,17 @@ class Replica:
         self._probe_prefix: str | None = None
         self.has_run_last_version = False
 
-    def synchronize(self, head: ManifestRef, plans: Sequence[Plan] = (), plan_revision: int = 0) -> None:
+    def synchronize(
+        self,
+        head: ManifestRef,
+        plans: Sequence[Plan] = (),
+        plan_revision: int = 0,
+        pause: Callable[[], None] = _skip_pause,
+    ) -> None:
         """Reach the committed `head`: by commit or rollback, by reading newer layers, or by a full load.
 
         The replica's own versions have no rows of the relations that `plans` add, since the coordinator
-        commits a `plan_revision` before it sends its first step.
+        commits a `plan_revision` before it sends its first step. `pause` is called between relations.
         """
         if plans and (plan_revision != self._plan_revision or not self._plans):
             self._plans, self._plan_revision, self._has_new_plans = plans, plan_revision, True
@@ -75,7 +85,7 @@ class Replica:
             raise TransientError(f"the replica lacks the plans of revision {plan_revision}")
         with self._clear_after_internal_error():
             self._probe_store()
-            self._reach_manifest(head, head.sequence)
+            self._reach_manifest(head, head.sequence, pause)
 
     def run_step(
         self, request: RunStep, staged: Received | None = None, unwritten: dict[str, bytes] | None = None
@@ -132,7 +142,9 @@ class Replica:
         self._versions, self._open_version = [ManifestRef()], None
         self._dataflow = self._create_dataflow()
 
-    def _reach_manifest(self, head: ManifestRef, committed_sequence: int) -> None:
+    def _reach_manifest(
+        self, head: ManifestRef, committed_sequence: int, pause: Callable[[], None] = _skip_pause
+    ) -> None:
         if self._open_version:
             self._end_version(self._open_version)
         try:
@@ -146,7 +158,7 @@ class Replica:
                 self._dataflow.set_plans(self._plans)
                 self._has_new_plans = False
             if layers:
-                self._apply_layers(layers)
+                self._apply_layers(layers, pause)
             if head != start:
                 self._end_version(head)
         except ObjectNotFoundError:
@@ -247,8 +259,15 @@ class Replica:
     def _fold_layers(self, layers: Sequence[Layer]) -> Iterator[tuple[str, LayerFold]]:
         ranges = {name: self._dataflow.get_held_range(name) for name in self._dataflow.relations}
         prefetched = prefetch_layers(self._store, layers, ranges)
-        for name in ranges:
-            yield name, LayerFold(self._store, layers, name, ranges[name], prefetched)
+        own_layers: dict[str, list[list[Piece]]] = defaultdict(lambda: [[] for _ in layers])
+        for index, layer in enumerate(layers):
+            for piece in layer:
+                own_layers[piece.relation][index].append(piece)
+        for name in filter(own_layers.__contains__, ranges):
+            yield (
+                name,
+                LayerFold(self._store, list(map(tuple, own_layers[name])), name, ranges[name], prefetched),
+            )
 
     def _load_layers(self, layers: Sequence[Layer]) -> None:
         self._clear()
@@ -260,8 +279,11 @@ class Replica:
             self._clear()
             raise
 
-    def _apply_layers(self, layers: Sequence[Layer]) -> None:
+    def _apply_layers(self, layers: Sequence[Layer], pause: Callable[[], None]) -> None:
         self.has_run_last_version = False
         for name, fold in self._fold_layers(layers):
+            pause()
             inserted = list(fold.read_inserted())
-            self._dataflow.apply_delta(name, Delta.from_tables(list(fold.read_deleted()), inserted))
+            if delta := Delta.from_tables(list(fold.read_deleted()), inserted):
+                pause()
+                self._dataflow.apply_delta(name, delta)

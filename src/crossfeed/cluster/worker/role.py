@@ -39,6 +39,7 @@ from crossfeed.cluster.worker.exchange import Exchange, StepPeers
 from crossfeed.cluster.worker.lookups import LookupBatch
 from crossfeed.cluster.worker.replica import Replica
 from crossfeed.cluster.worker.segment_reader import SegmentReader
+from crossfeed.cluster.worker.step_priority import StepPriority
 from crossfeed.columnar.allocators import start_releasing_free_memory
 from crossfeed.engine.distribution.routing import Received, Round
 from crossfeed.engine.warmup import compile_kernels
@@ -122,6 +123,7 @@ class Worker:
         self._node = node
         self._compute_lock = ComputeLock()
         self._background_lock = ComputeLock()
+        self._priority = StepPriority()
         self._segments = SegmentReader(node.storage.objects)
         self._exchange = Exchange(node.network)
         self._replicas: dict[ReplicaId, _HostedReplica] = {}
@@ -197,12 +199,16 @@ class Worker:
         hosted.supersede_request()
         self._discard_stagings(hosted, request.replica_id)
         synchronize = functools.partial(
-            hosted.replica.synchronize, request.head, request.plans, request.plan_revision
+            hosted.replica.synchronize,
+            request.head,
+            request.plans,
+            request.plan_revision,
+            self._priority.create_pause(),
         )
         if os.cpu_count() == 1:  # A standby would otherwise take half of the core from the running ranges.
             await hosted.call(self._background_lock, _call_at_low_priority, synchronize)
         else:
-            await hosted.call(self._compute_lock, synchronize)
+            await hosted.call(self._background_lock, synchronize)
 
     async def _run_group_step(self, coordinator: Connection, group: RunGroupStep) -> GroupStepDone:
         results = await asyncio.gather(
@@ -279,7 +285,12 @@ class Worker:
         unwritten: dict[str, bytes] | None = {} if request.defers_writes else None
         rounds = hosted.replica.run_step(request, await self._take_staged_rows(hosted, request), unwritten)
         peers = StepPeers()
-        output = await hosted.call(self._compute_lock, _advance_step, rounds, None)
+
+        async def advance_step(received: object) -> Request | StepDone:
+            with self._priority.mark_computing():
+                return await hosted.call(self._compute_lock, _advance_step, rounds, received)
+
+        output = await advance_step(None)
         while not isinstance(output, StepDone):
             received: object
             if isinstance(output, LookupBatch):
@@ -288,7 +299,7 @@ class Worker:
             else:
                 with record_wait("other workers"):
                     received = await self._exchange.run_round(request, output, peers)
-            output = await hosted.call(self._compute_lock, _advance_step, rounds, received)
+            output = await advance_step(received)
         if unwritten is not None:
             write = asyncio.to_thread(hosted.replica.write_objects, request.attempt, unwritten)
             hosted.writes.setdefault(request.attempt, []).append(_start_task(write))
