@@ -36,7 +36,7 @@ from crossfeed.cluster.transport.messages import (
     WorkerHello,
 )
 from crossfeed.cluster.worker.exchange import Exchange, StepPeers
-from crossfeed.cluster.worker.lookups import LookupBatch
+from crossfeed.cluster.worker.lookups import LookupBatch, Request
 from crossfeed.cluster.worker.replica import Replica
 from crossfeed.cluster.worker.segment_reader import SegmentReader
 from crossfeed.cluster.worker.step_priority import StepPriority

@@ -72,7 +72,7 @@ class UpdateFilter:
                 else:
                     is_column_equal = compare_arrays(old, take_arrays([new], added_rows)[0], deleted_rows)
                 shared_searches[column_key] = [is_column_equal, *arrays]
-            is_equal &= shared_searches[column_key][0]
+            is_equal &= shared_searches[column_key][0].view(np.bool_)
         is_deleted, is_added = np.ones(len(deleted[0]), np.bool_), np.ones(len(added[0]), np.bool_)
         is_deleted[deleted_rows] = is_added[added_rows] = ~is_equal
         return self._reader.select_tuples(deleted, is_deleted), self._reader.select_tuples(added, is_added)
