@@ -5,6 +5,7 @@ import math
 import os
 import threading
 import time
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -78,6 +79,19 @@ def test_slots_and_users_limits_span_the_readers(monkeypatch):
             wait_until(lambda: waiter.running_seconds)
         future.result()
         assert not is_admitted(first, "mo")
+
+
+def test_free_slot_goes_to_the_reader_that_runs_the_fewest_queries(monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.admission.LONG_QUERY_SECONDS", float("inf"))
+    monkeypatch.setattr("crossfeed.serving.admission._MAX_QUEUE_AGE", float("inf"))
+    other = NodeState(2)
+    queue = AdmissionQueue(3, node_state=NodeState(2, other.descriptor, 1))
+    user_id = zlib.crc32(b"mo")
+    other.write_queue([(user_id, 1, 1)] * 2, [(user_id, 2, 0)])
+    assert is_admitted(queue, "mo")
+    other.write_queue([], [(user_id, 2, 0)])
+    with queue.hold_slot(Cancellation("mo")), queue.hold_slot(Cancellation("mo")):
+        assert not is_admitted(queue, "mo")
 
 
 def test_lasting_overload_shortens_the_wait(monkeypatch):

@@ -2,12 +2,11 @@
 
 import asyncio
 import concurrent.futures
-import itertools
 import math
 import threading
 import time
 import zlib
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager, nullcontext
 from contextvars import ContextVar
@@ -23,12 +22,19 @@ LONG_QUERY_SECONDS = 1.0
 MIN_USER_QUERY_COUNT = 12
 _NODE_POLL_INTERVAL, _WAITER_POLL_INTERVAL = 0.005, 1.0
 _MAX_QUEUE_AGE = 0.25  # The waiters of a paused reader must not keep their turn.
-_MAX_SHARED_WAITER_COUNT = 8
+_MAX_CONSIDERED_WAITER_COUNT, _MAX_SHARED_WAITER_COUNT = 4, 8
 _OVERLOAD_TIMEOUT_DIVISOR = 10
 _TIME_SLICE_SECONDS = 0.025
 
 ResultT = TypeVar("ResultT")
 _current_cancellation: ContextVar["Cancellation | None"] = ContextVar("cancellation", default=None)
+_current_slice: ContextVar[threading.Event | None] = ContextVar("time slice", default=None)
+
+
+def end_time_slice() -> None:
+    """Let the next admitted query of this process start, because this thread is about to wait."""
+    if has_ended := _current_slice.get():
+        has_ended.set()
 
 
 def check_cancellation() -> None:
@@ -144,6 +150,7 @@ class _TimeSlices:
             self._has_ended.wait(self._deadline - time.monotonic())
             self._has_ended = has_ended = threading.Event()
             self._deadline = time.monotonic() + _TIME_SLICE_SECONDS
+        _current_slice.set(has_ended)
         try:
             yield
         finally:
@@ -158,7 +165,8 @@ class AdmissionQueue:
     that. The user with the fewest running queries goes first, and otherwise the order is that of arrival.
 
     With `node_state`, this holds for the queues of all readers together. Each decides by itself, from the
-    others' entries, so two queries that arrive within microseconds may both get the last slot.
+    others' entries, so two queries that arrive within microseconds may both get the last slot. A reader has
+    one interpreter, so among a user's queries, that of the reader which runs the fewest goes first.
 
     A query fails after `timeout_seconds` in the queue. Once the queue has not been empty for that long, it
     is no burst that waiting would absorb, and a tenth of the timeout applies.
@@ -207,12 +215,16 @@ class AdmissionQueue:
                 else:
                     self._waiting.remove(request)
                 self._grant_slots()
+                if self._waiting and not self._running:
+                    self._waiting[0].wakeup.set()
 
     def _wait_for_slot(self, request: _Request, cancellation: Cancellation, arrived_at: float) -> None:
         """The first waiter notices when a query has become long, or has ended in another reader."""
         with cancellation.allow_interrupt(request.wakeup.set):
             while not request.granted_at:
-                first_interval = _NODE_POLL_INTERVAL if self._node_state else POLL_INTERVAL_SECONDS
+                # Each poll takes the GIL from this reader's running queries.
+                is_idle = self._node_state and not self._running
+                first_interval = _NODE_POLL_INTERVAL if is_idle else POLL_INTERVAL_SECONDS
                 request.wakeup.wait(first_interval if request.is_first else _WAITER_POLL_INTERVAL)
                 request.wakeup.clear()
                 cancellation.raise_if_canceled()
@@ -244,30 +256,51 @@ class AdmissionQueue:
             first.is_first = True
             first.wakeup.set()
         if self._node_state:
-            waiting = itertools.islice(self._waiting, _MAX_SHARED_WAITER_COUNT)
+            waiting = self._list_first_waiters()[:_MAX_SHARED_WAITER_COUNT]
             self._node_state.write_queue(list(map(_get_entry, self._running)), list(map(_get_entry, waiting)))
 
     def _choose_requests(self) -> list[_Request]:
         """Return this process's share of the waiters that can start now."""
         now, state = time.monotonic(), self._node_state
-        others = state.read_other_queues(now - _MAX_QUEUE_AGE) if state else []
-        running = [*map(_get_entry, self._running), *(entry for entry in others if entry[2])]
-        short_count = sum(granted_at > now - LONG_QUERY_SECONDS for _, _, granted_at in running)
-        if short_count > self._slot_count:
-            return []
-        counts, chosen = Counter(entry[0] for entry in running), []
-        waiters: list[tuple[float, float, _Request | None]]
-        waiters = [(request.user_id, request.priority, request) for request in self._waiting]
-        waiters += ((user_id, priority, None) for user_id, priority, granted_at in others if not granted_at)
-        while waiters and short_count <= self._slot_count and counts.total() < 2 * self._max_user_query_count:
-            user_id, _, request = waiter = min(waiters, key=lambda item: (counts[item[0]], item[1]))
-            if counts[user_id] >= (self._max_user_query_count if short_count < self._slot_count else 1):
+        own_entries = list(map(_get_entry, (*self._running, *self._list_first_waiters())))
+        queues = [own_entries, *(state.read_other_queues(now - _MAX_QUEUE_AGE) if state else ())]
+        counts, short_counts, waiters = Counter[float](), [0] * len(queues), []
+        for index, entries in enumerate(queues):
+            for user_id, priority, granted_at in entries:
+                if granted_at:
+                    counts[user_id] += 1
+                    short_counts[index] += granted_at > now - LONG_QUERY_SECONDS
+                else:
+                    waiters.append((user_id, index, priority))
+        chosen: list[_Request] = []
+        while waiters and (short_count := sum(short_counts)) <= self._slot_count:
+            waiter = min(
+                waiters, key=lambda item: (counts[item[0]], item[2] >= 0, short_counts[item[1]], item[2])
+            )
+            user_id, index, priority = waiter
+            max_count = self._max_user_query_count if short_count < self._slot_count else 1
+            if counts[user_id] >= max_count or counts.total() >= 2 * self._max_user_query_count:
                 break
             waiters.remove(waiter)
             counts[user_id] += 1
-            short_count += 1
-            chosen += [request] if request else []
+            short_counts[index] += 1
+            if not index:
+                is_match = (
+                    item for item in self._waiting if (item.user_id, item.priority) == (user_id, priority)
+                )
+                chosen.append(next(item for item in is_match if item not in chosen))
         return chosen
+
+    def _list_first_waiters(self) -> list[_Request]:
+        """Return the first few of each user. Only these can start next, however long the queue is."""
+        if len(self._waiting) <= _MAX_CONSIDERED_WAITER_COUNT:
+            return list(self._waiting)
+        waiters: dict[int, list[_Request]] = defaultdict(list)
+        for request in self._waiting:
+            waiters[request.user_id].append(request)
+        return [
+            request for requests in waiters.values() for request in requests[:_MAX_CONSIDERED_WAITER_COUNT]
+        ]
 
 
 def _get_entry(request: _Request) -> QueueEntry:

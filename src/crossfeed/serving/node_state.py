@@ -77,12 +77,12 @@ class NodeState:
             self._queues[self._reader_index, : len(entries)] = entries
         self.own[ReaderField.RUNNING_COUNT :] = len(running), len(entries), time.monotonic()
 
-    def read_other_queues(self, min_update_time: float) -> list[QueueEntry]:
+    def read_other_queues(self, min_update_time: float) -> list[list[QueueEntry]]:
         """The waiting queries of a reader that has not written since `min_update_time` are left out."""
-        entries = []
+        queues = []
         for index, row in enumerate(self.readers[:, ReaderField.RUNNING_COUNT :].tolist()):
             running_count, entry_count, updated_at = row
             if entry_count and index != self._reader_index:
                 count = entry_count if updated_at >= min_update_time else running_count
-                entries += self._queues[index, : int(count)].tolist()
-        return entries
+                queues.append(self._queues[index, : int(count)].tolist())
+        return queues

@@ -8,7 +8,7 @@ from crossfeed.serving.maintained.groups import Groups
 from crossfeed.serving.maintained.log_scans import LogScan
 from crossfeed.serving.maintained.measures import MeasureList
 from crossfeed.serving.maintained.registry import ResultRegistry, StoredResult
-from crossfeed.serving.store.sharing import call_owner
+from crossfeed.serving.store.sharing import call_owner, notify_owner
 from crossfeed.serving.store.stored_table import TableVersion
 
 MAX_BYTES = 4 << 20
@@ -59,7 +59,7 @@ class RepeatedScan:
             self._result = result
         if result.sequence - self._shared_sequence >= store_distance:
             self._shared_sequence = result.sequence
-            call_owner(
+            notify_owner(
                 version.results, ResultRegistry.store_result, result, False, self._take_saved_row_count()
             )
         return self._measures.build_table(groups)

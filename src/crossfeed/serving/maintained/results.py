@@ -35,7 +35,7 @@ from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Filter
 from crossfeed.serving.scan.requests import Aggregate, Value
 from crossfeed.serving.scan.scan import Scan
-from crossfeed.serving.store.sharing import call_owner
+from crossfeed.serving.store.sharing import call_owner, notify_owner
 from crossfeed.serving.store.words import NULL_WORD
 
 MIN_ROW_COUNT = 500_000
@@ -45,6 +45,7 @@ ROWS_PER_GROUP = 8
 ROWS_PER_CHANGE = 8
 """With fewer scanned rows for each changed row, a scan is faster than the delta."""
 _SMALL_GROUP_COUNT = 2**16
+_FIRST_USE_FACTOR = 16  # A smaller scan costs little more than keeping a result that may never be read.
 _STORED_BYTES_PER_DELTA_ROW, _STORED_BYTES_PER_VERSION = 16, 2**17
 """Copying so many bytes of a result costs as much as reading a row, or a version, of a delta again."""
 
@@ -110,7 +111,7 @@ class MaintainedScan:
                         )
                 except UnsupportedError:
                     self.method = "aggregated by the kernel"
-                    call_owner(registry, ResultRegistry.discard_result, request.entry_key, True)
+                    notify_owner(registry, ResultRegistry.discard_result, request.entry_key, True)
                     raise
                 try:
                     return filter_groups(table)
@@ -124,9 +125,10 @@ class MaintainedScan:
         return self._version.results
 
     def _build_request(self, definition: _Definition) -> Request:
-        """A small result of plain sums costs nothing beyond its scan, so the first scan keeps it."""
+        """A small result of plain sums costs nothing beyond its scan, so a large scan keeps it at once."""
         is_plain = all(item.function in ("count", "sum", "min", "max") for item in definition.measures)
         is_free = is_plain and self._scan.bound_group_count(self._keys) <= _SMALL_GROUP_COUNT
+        is_free &= self._scan.max_row_count >= _FIRST_USE_FACTOR * MIN_ROW_COUNT
         return Request(
             _compute_signature(definition.plan.conditions),
             tuple(map(_compute_digest, definition.keys)),
@@ -148,7 +150,7 @@ class MaintainedScan:
                 groups = self._read_rollup(use, requests[1], advice)
             except UnsupportedError:
                 entry_key = advice.result.entry_key if advice.result else requests[1].entry_key
-                call_owner(self._registry, ResultRegistry.discard_result, entry_key, True)
+                notify_owner(self._registry, ResultRegistry.discard_result, entry_key, True)
                 return None
             if groups is None:
                 return None
@@ -178,7 +180,7 @@ class MaintainedScan:
         if result:
             if (updated := self._update_groups(definition, result)) is None:
                 # This scan may be far smaller than a build, so further ones must ask for that.
-                call_owner(self._registry, ResultRegistry.discard_result, result.entry_key, False)
+                notify_owner(self._registry, ResultRegistry.discard_result, result.entry_key, False)
                 return None
             groups = updated.data[0]
         else:
@@ -228,7 +230,7 @@ class MaintainedScan:
         distance = self._version.sequence - result.sequence
         max_bytes = max(_STORED_BYTES_PER_DELTA_ROW * row_count, _STORED_BYTES_PER_VERSION * distance)
         if distance > 0 and result.byte_count <= max_bytes:
-            call_owner(self._registry, ResultRegistry.store_result, updated, False)
+            notify_owner(self._registry, ResultRegistry.store_result, updated, False)
         return updated
 
     def _apply_pinned_delta(
@@ -283,7 +285,7 @@ class MaintainedScan:
 
         groups = self._scan.aggregate_rows(self._keys, self._aggregates, count_groups)
         if groups is None or not is_small:
-            call_owner(self._registry, ResultRegistry.discard_result, request.entry_key, True)
+            notify_owner(self._registry, ResultRegistry.discard_result, request.entry_key, True)
         return groups
 
     def _count_groups(self, row_count: int, max_group_count: int | None) -> Callable[[int, int], bool]:
@@ -307,7 +309,7 @@ class MaintainedScan:
             request.columns,
             self._needs_pin,
         )
-        call_owner(self._registry, ResultRegistry.store_result, result, True)
+        notify_owner(self._registry, ResultRegistry.store_result, result, True)
         return groups
 
 

@@ -87,7 +87,9 @@ class ReaderReport(NamedTuple):
 
 
 class CallOwner(NamedTuple):
-    call_id: int
+    """Without a `call_id`, it gets no `CallResult`."""
+
+    call_id: int | None
     key: int
     function: Callable[..., Any]
     arguments: tuple[Any, ...]

@@ -282,7 +282,8 @@ class ReaderPool:
 
     def _call_function(self, reader: ReaderProcess, original: Any, call: messages.CallOwner) -> None:
         def send_result(result: Update | Failure) -> None:
-            reader.channel.notify(messages.CallResult(call.call_id, result))
+            if call.call_id is not None:
+                reader.channel.notify(messages.CallResult(call.call_id, result))
 
         def send_value(get_value: Callable[[], Any]) -> None:
             try:

@@ -19,6 +19,7 @@ from crossfeed.cluster.transport.network import Network
 from crossfeed.columnar.allocators import release_free_memory
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.serving.administration.messages import CollectActivity, SignalSession
+from crossfeed.serving.admission import end_time_slice
 from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
 from crossfeed.serving.node_state import NodeField, NodeState, ReaderField
 from crossfeed.serving.processes import messages
@@ -74,7 +75,9 @@ class _Reader:
         self._connection = socket.socket(fileno=channel_descriptor)
         self._channel = Channel(self._connection, self._handle_message)
         self._client_source = socket.socket(fileno=client_descriptor)
-        Subscriber.active = self._subscriber = Subscriber(SharedMapping(heap_descriptor), self._call_writer)
+        Subscriber.active = self._subscriber = Subscriber(
+            SharedMapping(heap_descriptor), self._call_writer, self._notify_writer
+        )
         self._call_ids = itertools.count()
         self._calls: dict[int, Future[Any]] = {}
         self._update_count = -1
@@ -181,7 +184,11 @@ class _Reader:
     def _call_writer(self, key: int, function: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
         self._calls[call_id := next(self._call_ids)] = result = Future[Any]()
         self._channel.notify(messages.CallOwner(call_id, key, function, arguments))
+        end_time_slice()
         return result.result()
+
+    def _notify_writer(self, key: int, function: Callable[..., Any], arguments: tuple[Any, ...]) -> None:
+        self._channel.notify(messages.CallOwner(None, key, function, arguments))
 
     def _handle_message(self, message: Any) -> Awaitable[Any] | None:
         match message:

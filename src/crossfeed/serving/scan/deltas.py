@@ -15,6 +15,7 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, compare_arrays
+from crossfeed.model.concurrency import count_cores, map_in_threads
 from crossfeed.model.plan import InputColumn
 from crossfeed.serving.scan.kernel import Opcode, count_bits
 from crossfeed.serving.scan.membership import build_member_test
@@ -30,6 +31,7 @@ from crossfeed.serving.store.words import encode_words
 _PAGE_WORD_COUNT = PAGE_SIZE // 8
 _MAX_CHANGED_SLOT_SHARE = 0.25
 _BATCH_ROW_COUNT = 2**16
+_BLOCKS_PER_THREAD, _MAX_THREAD_COUNT = 2**14, 8
 
 
 class SignedDelta(NamedTuple):
@@ -129,7 +131,9 @@ def find_slot_rows(
     program = Program([Filter(build_member_test(slot, slots))], {})
     program.add_outputs([ADDRESS])
     tasks = split_tasks(program, selection, version.fact.deleted_rows, 1)
-    return (addresses for [addresses] in emit_words(tasks, (1, _BATCH_ROW_COUNT)))
+    thread_count = min(len(selection.blocks) // _BLOCKS_PER_THREAD, count_cores(), _MAX_THREAD_COUNT)
+    parts = map_in_threads(lambda task: list(emit_words([task], (1, _BATCH_ROW_COUNT))), tasks, thread_count)
+    return (addresses for part in parts for [addresses] in part)
 
 
 def _subtract_rows(

@@ -29,6 +29,7 @@ _MIN_INDEXED_DOMAIN_SIZE = 4 * BLOCK_ROW_COUNT  # With fewer values, most blocks
 _MIN_LOOKUP_COUNT = 3
 _MAX_LOOKUP_VALUE_COUNT = 1024
 _PROBE_RADIUS = 16
+_MAX_AWAITED_INDEX_COUNT = 4  # Reading a segment takes a twentieth of the time that indexing it does.
 
 
 @numba.njit(cache=True, nogil=True)
@@ -129,6 +130,13 @@ class BlockSelection:
                 indexed.append(segment)
             else:
                 is_found[segment.number] = True
+        for indexed in (string_segments, word_segments):
+            missing = [segment for segment in indexed if segment.chunks[column_index].block_index is None]
+            if len(missing) > _MAX_AWAITED_INDEX_COUNT:
+                for segment in missing:
+                    segment.chunks[column_index].request_block_index()
+                    is_found[segment.number] = True
+                indexed[:] = (segment for segment in indexed if not is_found[segment.number, 0])
         for indexed in filter(None, (string_segments, word_segments)):
             if indexed is word_segments and isinstance(values, pa.Array):
                 values = pc.indices_nonzero(pc.is_in(dictionary, values)).to_numpy().astype(np.int64)

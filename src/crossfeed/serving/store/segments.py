@@ -4,11 +4,15 @@ A row's *address* is its segment's number times `MAX_SEGMENT_ROW_COUNT`, plus it
 Zone maps, indexes, delete bitmaps and the kernel all work on *blocks* of `BLOCK_ROW_COUNT` rows.
 """
 
+import os
 import threading
+import time
+import weakref
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cache, cached_property
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -30,7 +34,7 @@ from crossfeed.serving.store.packed_words import (
 )
 from crossfeed.serving.store.packed_words import BLOCK_ROW_COUNT as BLOCK_ROW_COUNT
 from crossfeed.serving.store.shared_memory import allocate_shared
-from crossfeed.serving.store.sharing import SharedObject, call_owner, republish
+from crossfeed.serving.store.sharing import SharedObject, call_owner, notify_owner, republish
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, Words, decode_words, encode_words
 
 BLOCKS_PER_SEGMENT = 512
@@ -39,6 +43,7 @@ MAX_SEGMENT_ROW_COUNT = BLOCK_ROW_COUNT * BLOCKS_PER_SEGMENT
 _MAX_RESIDENT_VALUE_BYTES, _MIN_EVICTED_BYTES = 4096, 1 << 20
 _PADDING_SIZE = 7
 _MIN_SHIFTED_BYTES = 1 << 16  # Smaller chunks are soon merged, so the comparisons would not pay.
+_REQUEST_INTERVAL = 60.0
 _BUILD_LOCKS = [threading.Lock() for _ in range(61)]
 
 ColumnValues: TypeAlias = Words | pa.Array
@@ -68,6 +73,8 @@ def compute_index_keys(values: ColumnValues) -> Indexes:
 class ColumnChunk(SharedObject):
     """One column of a segment, as an Arrow array."""
 
+    _next_request_at = 0.0
+
     def __init__(self, buffer: Buffer) -> None:
         self.buffer = buffer
         self.block_index: Buffer | None = None
@@ -86,6 +93,20 @@ class ColumnChunk(SharedObject):
         """Return `compute_index_keys(value) + block` for all rows, sorted. The first call builds it."""
         self.block_index = index = self.block_index or call_owner(self, ColumnChunk._build_block_index)
         return index.load_array()
+
+    def request_block_index(self) -> None:
+        """Have the writer build the index in the background, one chunk at a time."""
+        if time.monotonic() >= self._next_request_at:
+            self._next_request_at = time.monotonic() + _REQUEST_INTERVAL
+            notify_owner(self, ColumnChunk._schedule_block_index)
+
+    def _schedule_block_index(self) -> None:
+        def build_index() -> None:
+            if chunk := reference():
+                chunk._build_block_index()
+
+        reference = weakref.ref(self)
+        _get_index_executor(os.getpid()).submit(build_index)
 
     def _build_null_flags(self) -> "WordChunk":
         with _get_build_lock(self):
@@ -108,6 +129,12 @@ class ColumnChunk(SharedObject):
                 self.block_index = Buffer(self.buffer.group, pa.array(distinct_keys))
                 republish(self)
             return self.block_index
+
+
+@cache
+def _get_index_executor(process_id: int) -> ThreadPoolExecutor:
+    """A forked process has none of its parent's threads."""
+    return ThreadPoolExecutor(1, "block-index")
 
 
 def _get_build_lock(chunk: ColumnChunk) -> threading.Lock:

@@ -57,6 +57,7 @@ class UsageCounter(SharedObject):
 _SHARED_TYPES = (SharedObject, np.ndarray, pa.Array)
 _Definition = bytes | tuple[int, int]
 """A pickled object, or the offset and size of a range of the shared heap."""
+_WriterCall = Callable[[int, Callable[..., Any], tuple[Any, ...]], Any]
 
 
 class Update(NamedTuple):
@@ -228,14 +229,15 @@ class Subscriber:
     """A reader's side. One thread applies the updates.
 
     `call_writer` blocks, and returns `function(original, *arguments)` for a key, a function and arguments.
+    `notify_writer` only starts that call.
     """
 
     active: ClassVar["Subscriber | None"] = None
 
     def __init__(
-        self, heap: SharedMapping, call_writer: Callable[[int, Callable[..., Any], tuple[Any, ...]], Any]
+        self, heap: SharedMapping, call_writer: _WriterCall, notify_writer: _WriterCall | None = None
     ) -> None:
-        self.call_writer = call_writer
+        self.call_writer, self.notify_writer = call_writer, notify_writer or call_writer
         self._heap = heap
         self._replicas: dict[int, _Replica] = {}
         self._counters: dict[int, _Replica] = {}
@@ -314,6 +316,14 @@ def call_owner(value: SharedObject, function: Callable[..., ResultT], *arguments
     if (subscriber := Subscriber.active) and (key := subscriber.find_key(value)) is not None:
         return subscriber.call_writer(key, function, arguments)
     return function(value, *arguments)
+
+
+def notify_owner(value: SharedObject, function: Callable[..., None], *arguments: Any) -> None:
+    """Like `call_owner`, but a replica's process does not wait for the call, and learns of no error."""
+    if (subscriber := Subscriber.active) and (key := subscriber.find_key(value)) is not None:
+        subscriber.notify_writer(key, function, arguments)
+    else:
+        function(value, *arguments)
 
 
 def wait_for_owner(value: SharedObject, function: Callable[..., Future[ResultT]], *arguments: Any) -> ResultT:
