@@ -94,6 +94,31 @@ def test_free_slot_goes_to_the_reader_that_runs_the_fewest_queries(monkeypatch):
         assert not is_admitted(queue, "mo")
 
 
+def test_reserved_slot_is_taken_by_the_next_hold_or_else_released():
+    queue, cancellation = AdmissionQueue(1, max_user_query_count=1), Cancellation("mo")
+    with queue.reserve_slot(cancellation):
+        assert not is_admitted(queue, "mo")
+        with queue.hold_slot(cancellation):
+            assert not is_admitted(queue, "mo")
+        assert is_admitted(queue, "mo")
+    with queue.reserve_slot(cancellation):
+        assert not is_admitted(queue, "mo")
+    assert is_admitted(queue, "mo")
+
+
+def test_overloaded_gateway_refuses_a_query_of_a_view_before_it_is_analyzed(gateway, monkeypatch):
+    def refuse_query(*arguments, **options):
+        raise SqlError(SqlState.INSUFFICIENT_RESOURCES, "overloaded")
+
+    monkeypatch.setattr(AdmissionQueue, "is_overloaded", True)
+    with gateway.connect() as connection:
+        assert connection.execute("SELECT count(*) > 0 FROM freight").fetchone() == (True,)
+        monkeypatch.setattr(gateway.database.query_queue, "_acquire_slot", refuse_query)
+        with pytest.raises(psycopg.errors.InsufficientResources):
+            connection.execute("SELECT missing_column FROM freight")
+        assert connection.execute("SELECT version FROM crossfeed.views WHERE name = 'freight'").fetchone()
+
+
 def test_lasting_overload_shortens_the_wait(monkeypatch):
     def measure_refusal():
         started_at = clock.now

@@ -188,35 +188,65 @@ class AdmissionQueue:
         self._node_state = node_state
         self._waiting: deque[_Request] = deque()
         self._running: list[_Request] = []
+        self._reserved: dict[Cancellation, _Request] = {}
         self._time_slices = _TimeSlices()
         self._was_empty_at = self._rejected_at = -math.inf
+
+    @property
+    def is_overloaded(self) -> bool:
+        """Whether a query has lately been refused, and others still wait."""
+        return bool(self._waiting) and time.monotonic() - self._rejected_at < self._timeout_seconds
 
     @contextmanager
     def hold_slot(self, cancellation: Cancellation, is_continuation: bool = False) -> Iterator[None]:
         """Wait for a slot. A query that has already returned rows (`is_continuation`) goes first."""
+        request = self._reserved.pop(cancellation, None) or self._acquire_slot(cancellation, is_continuation)
+        try:
+            cancellation.admitted_at = request.granted_at
+            with self._time_slices.hold_slice(), self._cpu_meter:
+                yield
+        finally:
+            cancellation.admitted_at = math.inf
+            self._remove_request(request)
+
+    @contextmanager
+    def reserve_slot(self, cancellation: Cancellation) -> Iterator[None]:
+        """Wait now for the slot of the body's first `hold_slot`, so that a refused query is never planned."""
+        self._reserved[cancellation] = self._acquire_slot(cancellation, is_continuation=False)
+        try:
+            yield
+        finally:
+            if request := self._reserved.pop(cancellation, None):
+                self._remove_request(request)
+
+    def _acquire_slot(self, cancellation: Cancellation, is_continuation: bool) -> _Request:
         now = time.monotonic()
         request = _Request(zlib.crc32(cancellation.user_name.encode()), -now if is_continuation else now)
         try:
             with self._lock:
                 self._was_empty_at = self._was_empty_at if self._waiting else now
                 self._waiting.insert(0 if is_continuation else len(self._waiting), request)
-                self._grant_slots()
+                if request in self._list_first_waiters():
+                    self._grant_slots()
             if not request.granted_at:
                 cancellation.is_queued = True
                 self._wait_for_slot(request, cancellation, math.inf if is_continuation else now)
-            cancellation.admitted_at, cancellation.is_queued = request.granted_at, False
-            with self._time_slices.hold_slice(), self._cpu_meter:
-                yield
+        except BaseException:
+            self._remove_request(request)
+            raise
         finally:
-            cancellation.admitted_at, cancellation.is_queued = math.inf, False
-            with self._lock:
-                if request.granted_at:
-                    self._running.remove(request)
-                else:
-                    self._waiting.remove(request)
-                self._grant_slots()
-                if self._waiting and not self._running:
-                    self._waiting[0].wakeup.set()
+            cancellation.is_queued = False
+        return request
+
+    def _remove_request(self, request: _Request) -> None:
+        with self._lock:
+            if request.granted_at:
+                self._running.remove(request)
+            else:
+                self._waiting.remove(request)
+            self._grant_slots()
+            if self._waiting and not self._running:
+                self._waiting[0].wakeup.set()
 
     def _wait_for_slot(self, request: _Request, cancellation: Cancellation, arrived_at: float) -> None:
         """The first waiter notices when a query has become long, or has ended in another reader."""

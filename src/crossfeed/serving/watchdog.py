@@ -123,11 +123,15 @@ async def watch_queries(
                 state.own[ReaderField.GROWTH_BYTES : ReaderField.UNSPILLABLE_BYTES + 1] = 0
                 continue
             reader_bytes = initial_bytes + int(state.readers[:, ReaderField.PRIVATE_BYTES].sum())
-            duckdb_bytes = state.compute_total(ReaderField.DUCKDB_BYTES, measure_memory(cursor))
+            # DuckDB's memory is part of the readers'. Asking for it takes milliseconds of the event loop.
+            is_near_limit = reader_bytes > database.query_limits.unspillable_bytes // 2
+            duckdb_bytes = state.compute_total(
+                ReaderField.DUCKDB_BYTES, is_near_limit and measure_memory(cursor)
+            )
             growth_limit.check_queries(cancellations, reader_bytes, duckdb_bytes)
             # DuckDB does not enforce this limit itself.
             unspillable_bytes = state.compute_total(
-                ReaderField.UNSPILLABLE_BYTES, measure_memory(cursor, "ALLOCATOR")
+                ReaderField.UNSPILLABLE_BYTES, is_near_limit and measure_memory(cursor, "ALLOCATOR")
             )
             is_exceeded = unspillable_bytes > database.query_limits.unspillable_bytes
             if is_exceeded and state.has_maximum(ReaderField.UNSPILLABLE_BYTES):

@@ -46,6 +46,7 @@ class SnapshotReader:
     ) -> None:
         self._context = context
         self._settings = settings
+        self._cancellation = cancellation
         self.transaction = transaction = ReadTransaction(context, login, settings, cancellation)
         analyzer = context.analyzers.get_analyzer(login.view_names)
         self._system_views = views = SystemViews(login, partial(context.wait_for_writer, cancellation))
@@ -102,6 +103,18 @@ class SnapshotReader:
 
     def start_query(self, query: Query, row_format: RowFormat) -> tuple[list[ResultColumn], RowStream]:
         """Run `query` until it has produced its first rows."""
+        queue = self._context.database.query_queue
+        if queue.is_overloaded and self._names_view(query):
+            with queue.reserve_slot(self._cancellation):
+                return self._start_query(query, row_format)
+        return self._start_query(query, row_format)
+
+    def _names_view(self, query: Query) -> bool:
+        """A wrong guess changes only whether the query waits for a slot before it is planned."""
+        names = {token.text.strip('"').lower() for token in query.tokens}
+        return any(name.lower() in names for name in self._context.database.get_latest_views())
+
+    def _start_query(self, query: Query, row_format: RowFormat) -> tuple[list[ResultColumn], RowStream]:
         retry_deadline = 0.0 if self.transaction.is_pinned else time.monotonic() + UNAVAILABLE_TIMEOUT
         restart_deadline = time.monotonic() + UNAVAILABLE_TIMEOUT
         while True:
