@@ -116,7 +116,9 @@ def test_overloaded_gateway_refuses_a_query_of_a_view_before_it_is_analyzed(gate
         monkeypatch.setattr(gateway.database.query_queue, "_acquire_slot", refuse_query)
         with pytest.raises(psycopg.errors.InsufficientResources):
             connection.execute("SELECT missing_column FROM freight")
-        assert connection.execute("SELECT version FROM crossfeed.views WHERE name = 'freight'").fetchone()
+        assert connection.execute(
+            "SELECT version FROM crossfeed.views WHERE view_name = 'freight'"
+        ).fetchone()
 
 
 def test_lasting_overload_shortens_the_wait(monkeypatch):

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 import pyarrow as pa
 
+from crossfeed.serving.administration.usage import Method, add_usage
 from crossfeed.serving.maintained.groups import Groups
 from crossfeed.serving.maintained.log_scans import LogScan
 from crossfeed.serving.maintained.measures import MeasureList
@@ -62,6 +63,7 @@ class RepeatedScan:
             notify_owner(
                 version.results, ResultRegistry.store_result, result, False, self._take_saved_row_count()
             )
+        add_usage(Method.MAINTAINED_RESULT)
         return self._measures.build_table(groups)
 
     def _take_saved_row_count(self) -> int:

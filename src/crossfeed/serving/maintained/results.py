@@ -20,6 +20,7 @@ import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import Mask
 from crossfeed.model.plan import InputColumn
+from crossfeed.serving.administration.usage import Method, add_usage
 from crossfeed.serving.maintained import repeats
 from crossfeed.serving.maintained.groups import Combination, Groups, combine_groups, replace_columns
 from crossfeed.serving.maintained.log_scans import LogScan
@@ -155,12 +156,14 @@ class MaintainedScan:
             if groups is None:
                 return None
             self.method = "aggregated from a rollup"
+            add_usage(Method.ROLLUP)
             if len(groups) <= _SMALL_GROUP_COUNT:
                 self._store_groups(request, groups.add_index(), None)
             return groups
         if advice.result:
             if (updated := self._update_groups(definition, advice.result)) is not None:
                 self.method = "aggregated from a maintained result"
+                add_usage(Method.MAINTAINED_RESULT)
                 self._reused_result = None if self._needs_pin else updated
                 return updated.data[0]
         elif advice.build_index is None:
