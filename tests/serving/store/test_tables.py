@@ -14,6 +14,7 @@ from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.index_builds import fill_key_index
 from crossfeed.serving.store.stored_table import RelationDelta
 from tests.serving.store.reference import ComparedTable, build_binary, build_relation, format_value
+from tests.waiting import wait_until
 
 pytestmark = pytest.mark.slow
 
@@ -266,6 +267,33 @@ def test_index_that_is_built_in_the_background_catches_up(table, monkeypatch, fi
     table.check_rows()
     table.change_rows("orders", "id1 <> 19000")
     table.check_rows()
+
+
+def test_slots_become_their_keys_once_the_table_is_large(context, pool, monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.store.stored_table._MIN_RENUMBERING_ROW_COUNT", 100_000)
+    table = ComparedTable(context, pool, VIEW)
+    table.change_rows("tiers", insert_query="SELECT i, 997 * i % 900, 'tier ' || i % 3 FROM range(9) t(i)")
+    table.change_rows("tiers", "id0 = 4", "SELECT i, i % 800, 'tier ' || i % 5 FROM range(9, 850) t(i)")
+    table.change_rows("orders", insert_query=select_orders(0, 70_000, "nullif(hash(i) % 1000, 7)"))
+    old_version, old_rows = table.version, table.read_expected()
+    table.change_rows("orders", "id1 % 9 = 0", select_orders(70_000, 140_000, "hash(i) % 3 * 1500"))
+    table.change_rows("tiers", "id0 % 7 = 0", "SELECT i, i, 'new' FROM range(1499, 1502) t(i)")
+    for item in table.version.fact.segments:
+        assert item.chunks[3].buffer is item.chunks[0].buffer
+    assert item.chunks[3].buffer is not old_version.fact.segments[0].chunks[3].buffer
+    table.check_rows()
+    assert table.read_actual(old_version) == old_rows
+
+
+def test_lookup_reads_segments_whose_indexes_are_still_being_built(table, monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.scan.pruning._MAX_AWAITED_INDEX_COUNT", 0)
+    table.change_rows("orders", insert_query=select_orders(0, 100_000, "hash(i) % 50000"))
+    [segment], conditions = table.version.fact.segments, [build_binary(CUSTOMER, "=", "4321")]
+    for _ in range(4):
+        table.check_rows(conditions)
+    wait_until(lambda: segment.chunks[0].block_index)
+    assert Scan(table.context, table.version, conditions).max_row_count < 20_000
+    table.check_rows(conditions)
 
 
 def test_dense_join_key_its_slot_and_an_equal_hidden_key_are_stored_once(table):

@@ -87,7 +87,9 @@ class DimensionTable:
         arrow_types = [get_arrow_type(column.type) for column in columns]
         self._join_indexes = [[item.name for item in columns].index(n) for n in dimension.dimension_columns]
         self.slots = Dictionary([normalize_key(pa.nulls(0, arrow_types[i])).type for i in self._join_indexes])
-        self._has_dense_slots = [array.type for array in self.slots.arrays] == [pa.int64()]
+        self._has_integer_key = [array.type for array in self.slots.arrays] == [pa.int64()]
+        self._has_dense_slots = self._has_integer_key
+        self._dense_slot_limit = 0
         self.row_count = 0
         self._row_numbers = Dictionary([pa.int64()] * dimension.relation.key_count)
         self._is_live = np.empty(0, np.bool_)
@@ -120,6 +122,8 @@ class DimensionTable:
             start, end = len(self.slots), (pc.max(keys).as_py() or 0) + 1
             if start and self.slots.arrays[0][-1].as_py() != start - 1:
                 self._has_dense_slots = False
+            elif start < end <= self._dense_slot_limit:
+                self.slots.encode_rows([pa.array(np.arange(start, end))])
             elif start < end <= start + _MAX_DENSE_SLOTS_PER_KEY * len(keys):
                 new_count = pc.count_distinct(keys.filter(pc.greater_equal(keys, start))).as_py()
                 if end <= start + _MAX_DENSE_SLOTS_PER_KEY * new_count:
@@ -164,6 +168,25 @@ class DimensionTable:
         self._row_slots[has_slot] = new_slots[self._row_slots[has_slot]]
         self._first_rows, self._version = first_rows[is_used], None
         return new_slots
+
+    def make_slots_dense(self, max_slot_count: int) -> Words | None:
+        """Make each integer key its own slot, now and when it is added, within about `max_slot_count` slots.
+
+        Return each old slot's new number, or None if the slots stay as they are.
+        """
+        if not self._has_integer_key:
+            return None
+        keys = self.slots.arrays[0].to_numpy()
+        self._dense_slot_limit = limit = min(max_slot_count, _MAX_DENSE_SLOTS_PER_KEY * len(keys))
+        if np.array_equal(keys, np.arange(len(keys))) or keys.min() < 0 or keys.max() >= limit:
+            return None
+        self.slots, self._has_dense_slots = Dictionary([pa.int64()]), True
+        self.slots.append_rows([pa.array(np.arange(keys.max() + 1))])
+        has_slot = self._row_slots != NULL_WORD
+        self._row_slots[has_slot] = keys[self._row_slots[has_slot]]
+        first_rows, self._first_rows = self._first_rows[: len(keys)], np.full(len(self.slots), _NO_ROW)
+        self._first_rows[keys], self._version = first_rows, None
+        return keys
 
     def freeze_version(self) -> DimensionVersion:
         if self._version and not self._changed_slots:

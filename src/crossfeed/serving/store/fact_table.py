@@ -43,6 +43,7 @@ from crossfeed.serving.store.segments import (
     WordChunk,
     build_chunk,
     build_chunks,
+    shift_chunk,
 )
 from crossfeed.serving.store.sharing import SharedObject, UsageCounter
 from crossfeed.serving.store.words import Words, encode_words
@@ -237,12 +238,17 @@ class FactTable:
         for segment in self._segments.values():
             yield segment.chunks[index].read_values(self._bitmaps.current.find_live_positions(segment))
 
-    def map_words(self, index: int, new_words: Words) -> None:
-        """Replace each word `w` of a column by `new_words[w + 1]`, and NULL by `new_words[0]`."""
+    def map_words(self, index: int, new_words: Words, source_index: int | None = None) -> None:
+        """Replace each word `w` of a column by `new_words[w + 1]`, and NULL by `new_words[0]`.
+
+        The results may equal the column at `source_index`, and then share its memory.
+        """
         self.changes = None
         for number, old in self._segments.items():
             words = new_words[np.maximum(old.chunks[index].read_values(), -1) + 1]
-            self._segments[number] = old.replace_chunk(index, build_chunk(self._buffers, words))
+            source = old.chunks[source_index] if source_index is not None else None
+            shifted = source and shift_chunk(source, source.read_values(), words)
+            self._segments[number] = old.replace_chunk(index, shifted or build_chunk(self._buffers, words))
             self._live_counts[self._segments[number]] = self._live_counts.pop(old)
 
     def freeze_version(self) -> FactVersion:

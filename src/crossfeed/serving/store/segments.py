@@ -202,13 +202,13 @@ def build_chunks(
     """Columns that differ by a constant share one buffer, as an id does with its hidden key and its slot."""
     chunks: list[ColumnChunk] = []
     for index, values in enumerate(columns := [*columns, *keys]):
-        shifted = (_shift_chunk(chunk, other, values) for chunk, other in zip(chunks, columns, strict=False))
+        shifted = (shift_chunk(chunk, other, values) for chunk, other in zip(chunks, columns, strict=False))
         widths = ALL_WIDTHS if index >= len(columns) - len(keys) else SCANNED_WIDTHS
         chunks.append(next(filter(None, shifted), None) or build_chunk(group, values, widths))
     return chunks
 
 
-def _shift_chunk(chunk: ColumnChunk, words: ColumnValues, new_words: ColumnValues) -> WordChunk | None:
+def shift_chunk(chunk: ColumnChunk, words: ColumnValues, new_words: ColumnValues) -> WordChunk | None:
     """Return a chunk for `new_words` with the buffer of `chunk`, which has `words`, if there is one."""
     if not (
         isinstance(chunk, WordChunk) and isinstance(words, np.ndarray) and isinstance(new_words, np.ndarray)

@@ -23,6 +23,8 @@ from crossfeed.serving.store.sharing import SharedObject
 from crossfeed.serving.store.words import NULL_WORD, decode_words
 
 _MIN_UNUSED_SLOT_COUNT = 100_000
+_MIN_RENUMBERING_ROW_COUNT = 4_000_000
+_ROWS_PER_DENSE_SLOT = 12  # A slot takes about 45 bytes, and saves up to 4 in each row.
 
 
 @dataclass(frozen=True)
@@ -68,6 +70,7 @@ class StoredTable:
         arrow_types += [pa.int64()] * len(view.dimensions)
         self.fact = FactTable(self.buffers, arrow_types, view.fact.key_count)
         self._results = ResultRegistry(self.buffers)
+        self._next_renumbering_row_count = _MIN_RENUMBERING_ROW_COUNT
         self._sequence = self._change_count = 0
 
     @property
@@ -103,6 +106,9 @@ class StoredTable:
             return [*arrays, *_get_keys(rows)]
 
         names = [column.name for column in self._view.fact.columns]
+        if (total_count := self.fact.row_count + row_count) >= self._next_renumbering_row_count:
+            self._next_renumbering_row_count = 2 * total_count
+            self._make_slots_dense(total_count // _ROWS_PER_DENSE_SLOT)
         self.fact.insert_rows(coalesce_tables(tables), get_columns, row_count)
         self.fact.merge_segments()
         self._change_count += row_count
@@ -128,6 +134,14 @@ class StoredTable:
             self.fact.delete_keys(_get_keys(changes.deleted_keys))
             self._change_count += len(changes.deleted_keys)
         self.load_fact_rows(changes.inserted, sum(map(len, changes.inserted)))
+
+    def _make_slots_dense(self, max_slot_count: int) -> None:
+        """A slot that equals its key takes no memory in a segment, which pays for unused slots."""
+        names = [column.name for column in self._view.fact.columns]
+        for index, (dimension, table) in enumerate(zip(self._view.dimensions, self.dimensions, strict=True)):
+            if (new_slots := table.make_slots_dense(max_slot_count)) is not None:
+                key_index = names.index(dimension.fact_columns[0])
+                self.fact.map_words(len(names) + index, np.append(NULL_WORD, new_slots), key_index)
 
     def _free_unused_slots(self) -> None:
         """Once most slots must be unused, which takes as many changes as the scan has rows."""
