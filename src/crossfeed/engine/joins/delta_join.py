@@ -49,6 +49,7 @@ from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.joins.fill import DriverDelta
 from crossfeed.engine.joins.join_index import JoinKeys
 from crossfeed.engine.joins.lineage import Lineage
+from crossfeed.engine.joins.period_changes import InputDelta
 from crossfeed.engine.joins.tuple_evaluator import TupleEvaluator
 from crossfeed.engine.joins.tuples import (
     BATCH_ROW_COUNT,
@@ -101,7 +102,8 @@ class DeltaJoin:
     """How the current step changes the joined tuples of a stage. Some that fail its filter are left out.
 
     Stages that start with the same joins find those tuples once, in `shared_searches`. They must all see the
-    relations' own deltas, without a fill or copies. Only a result that is one batch is shared.
+    relations' own deltas, without a fill, copies or an `input_delta`.
+    Only a result that is one batch is shared.
 
     If the caller `alternates` between deleted and added batches, both use one search for the left tuples of
     an input whose rows were only updated.
@@ -116,7 +118,9 @@ class DeltaJoin:
         batch_row_count: int = BATCH_ROW_COUNT,
         shared_searches: MutableMapping[Hashable, Tuples] | None = None,
         alternates: bool = False,
+        input_delta: InputDelta | None = None,
     ) -> None:
+        self._input_delta = input_delta
         self._alternates = alternates
         self._left_batches: dict[int, tuple[Iterator[_Matches], ...]] = {}
         self._driver = driver or DriverDelta.from_relation(reader.relations[0])
@@ -167,8 +171,8 @@ class DeltaJoin:
                 yield from (
                     part for _, part in self._join_next(tuples, search.states, search.uses_conditions)
                 )
-        relation, join = self._relations[right], self._joins[right]
-        own, opposite = (relation.added, relation.deleted)[:: 1 if search.is_added else -1]
+        delta, join = self._get_delta(right), self._joins[right]
+        own, opposite = (delta.added, delta.deleted)[:: 1 if search.is_added else -1]
         if left_batches := self._share_left_batches(right):
             yield from ([*tuples, own[origins]] for origins, tuples in left_batches[search.is_added])
             return
@@ -183,15 +187,20 @@ class DeltaJoin:
                 origins = np.arange(len(tuples[0]))
                 yield self._drop_excluded(origins, pad_tuples(tuples), search.uses_conditions)[1]
 
+    def _get_delta(self, right: int) -> InputDelta:
+        if self._input_delta and self._input_delta.right == right:
+            return self._input_delta
+        return InputDelta(right, self._relations[right].deleted, self._relations[right].added)
+
     def _share_left_batches(self, right: int) -> tuple[Iterator[_Matches], ...]:
         """Return the left tuples of deleted(R) and of added(R), if those have equal keys and pad nothing."""
         if right not in self._left_batches:
-            relation, index = self._relations[right], self._reader.right_indexes[right]
+            delta, index = self._get_delta(right), self._reader.right_indexes[right]
             self._left_batches[right] = ()
             is_selective = any(map(self._reader.is_selective, range(1, right + 1)))
-            is_small = 0 < len(relation.deleted) == len(relation.added) <= self._batch_row_count
+            is_small = 0 < len(delta.deleted) == len(delta.added) <= self._batch_row_count
             if self._alternates and is_small and not (is_selective or self._joins[right].pruning_columns):
-                old, new = index.read_keys(relation.deleted), index.read_keys(relation.added)
+                old, new = index.read_keys(delta.deleted), index.read_keys(delta.added)
                 if all(map(pa.Array.equals, old.arrays, new.arrays)):
                     self._left_batches[right] = duplicate_batches(
                         self._probe_left(right, new, uses_conditions=True)

@@ -23,6 +23,7 @@ from crossfeed.engine.joins.delta_join import DeltaJoin
 from crossfeed.engine.joins.fill import Driver, DriverDelta
 from crossfeed.engine.joins.limited_join import LimitedJoin
 from crossfeed.engine.joins.lineage import Lineage
+from crossfeed.engine.joins.period_changes import PeriodChanges
 from crossfeed.engine.joins.tuple_evaluator import EvaluatedTuples, TupleEvaluator
 from crossfeed.engine.joins.tuples import TupleReader, Tuples, peek_single, split_tuples
 from crossfeed.engine.joins.unchanged_tuples import UpdateFilter
@@ -35,6 +36,7 @@ from crossfeed.model.hot_keys import NO_HOT_KEYS, HotKeyReport, KeyDigests
 from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import Stage
 from crossfeed.model.row_errors import ErrorSample
+from crossfeed.planner.periods import find_period_join
 
 _PARTS_PER_BATCH = 4
 
@@ -73,6 +75,8 @@ class JoinOperator(Operator):
         self._partition_outputs = [stage.outputs[index] for index in self._partition_indexes]
         relation = state.relations.get(get_lineage_name(stage.name))
         self._lineage = Lineage(relation, reader) if relation else None
+        period = None if self._lineage else find_period_join(state.plan, stage)
+        self._periods = period and PeriodChanges(period, reader, state.evaluator)
         self._no_tuples = [NO_SLOTS] * len(stage.inputs)
         self._update_filter = UpdateFilter(reader)
         self._finds_candidates = bool(self._lineage) and any(map(reader.is_selective, reader.joins))
@@ -97,6 +101,10 @@ class JoinOperator(Operator):
 
     def clear_caches(self) -> None:
         self._driver.clear_cache()
+
+    def close(self) -> None:
+        if self._periods:
+            self._periods.close()
 
     @abstractmethod
     def _emit_changes(self, context: StepContext, driver: DriverDelta | None) -> Rounds:
@@ -132,10 +140,11 @@ class JoinOperator(Operator):
     def _find_changes(self, context: StepContext, driver: DriverDelta) -> TupleChanges:
         reader, no_tuples = self._reader, self._no_tuples
         has_hot_inputs = self._hot_keys.has_hot_inputs(context.step.hot_keys)
-        is_shared = not has_hot_inputs and self._stage.name not in context.step.fills
-        searches = context.get_shared_searches() if is_shared else None
         sizes = map(Relation.estimate_row_size, reader.relations, self._update_filter.stored_names)
         batch_row_count = context.get_batch_row_count(row_size=sum(sizes) + 8 * len(reader.relations))
+        input_delta = self._periods.find_effective_delta(batch_row_count) if self._periods else None
+        is_shared = not (has_hot_inputs or input_delta or self._stage.name in context.step.fills)
+        searches = context.get_shared_searches() if is_shared else None
         join = DeltaJoin(
             reader,
             self._state.evaluator,
@@ -144,6 +153,7 @@ class JoinOperator(Operator):
             batch_row_count,
             searches,
             not self._finds_candidates,
+            input_delta,
         )
         if self._stage.match_limit:
             return TupleChanges(driver, join.evaluator, iter([(no_tuples, no_tuples)]), is_single_batch=True)
