@@ -203,6 +203,7 @@ def compare_under_errors(plan, plain_plan, random):
             cluster.roll_back()
         if random.random() < 0.1:
             cluster.restart_workers(random.randint(1, 3))
+        cluster.memory_limit = (2000, 12_000, expected.memory_limit)[index % 3]
         cluster.apply(changes)
         expected.apply(changes)
         assert bool(cluster.errors.blocking.count) == bool(expected.errors.blocking.count)

@@ -14,6 +14,7 @@ This requires all matches of a left row in that row's range, so the right input'
 """
 
 from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -25,7 +26,14 @@ from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.joins.fill import DriverDelta
 from crossfeed.engine.joins.lineage import Lineage
 from crossfeed.engine.joins.tuple_evaluator import TupleEvaluator
-from crossfeed.engine.joins.tuples import TupleReader, Tuples, concatenate_tuples, pad_tuples, take_tuples
+from crossfeed.engine.joins.tuples import (
+    TupleReader,
+    Tuples,
+    concatenate_tuples,
+    pad_tuples,
+    split_tuples,
+    take_tuples,
+)
 from crossfeed.engine.ordering.sorting import compute_ranks, sort_columns
 from crossfeed.engine.relations.error_causes import EXISTENCE_BIT, get_column_bit
 from crossfeed.engine.relations.relation import AFTER_STEP, UNCHANGED
@@ -33,6 +41,21 @@ from crossfeed.engine.relations.relation import AFTER_STEP, UNCHANGED
 _SPARE_TUPLE_COUNT = 1
 # A prefix is truncated once its results exceed `MatchLimit.count` by more than this.
 _MAX_EXCESS_RESULT_COUNT = 15
+
+
+class LeftBatch(NamedTuple):
+    """The changes to the prefixes of some left rows, which depend on no other left row.
+
+    Attributes:
+        deleted_entries: The lineage's slots with an unchanged left row and a deleted right row.
+        deleted: Left slots, like the other fields.
+        matched: The unchanged rows with the key of an added right row. None in a step's only batch.
+    """
+
+    deleted_entries: Indexes
+    deleted: Indexes
+    added: Indexes
+    matched: Indexes | None
 
 
 class LimitedJoin:
@@ -53,13 +76,51 @@ class LimitedJoin:
         self._deciding_bits = EXISTENCE_BIT | sum({*map(get_column_bit, range(len(self._deciding_order)))})
         self._outputs = {output.column.name: output for output in reader.stage.outputs}
 
-    def update_prefixes(self) -> Tuples:
-        """Delete from the lineage the tuples that leave the prefixes, and return those that enter them."""
-        self._lineage.delete_tuples_of_deleted_rows()
-        deleted = self._lineage.relation.deleted
+    def list_batches(self, max_tuple_count: int) -> list[LeftBatch]:
+        """Return batches that cover the left rows whose prefixes may change. This changes no state."""
+        left, right = self._reader.relations
+        entries = self._lineage.find_entries(1, right.deleted)
+        owners = np.concatenate(
+            [
+                NO_SLOTS,
+                *(
+                    self._lineage.read_unchanged_rows(*item)[0]
+                    for item in split_tuples([entries], max_tuple_count)
+                ),
+            ]
+        )
+        length = max(1, max_tuple_count // (self._limit + _MAX_EXCESS_RESULT_COUNT))
+        changed = [owners[owners >= 0], left.deleted, self._driver.added]
+        entries, matched, count = entries[owners >= 0], [NO_SLOTS], sum(map(len, changed))
+        keys = (
+            self._reader.right_indexes[1].read_keys(right.added).deduplicate_rows()[1]
+            if len(right.added)
+            else None
+        )
+        for _, slots in self._reader.left_indexes[1].iterate_matches(keys, UNCHANGED) if keys else ():
+            matched.append(slots[self._driver.find_admitted(slots)])
+        if count + sum(map(len, matched)) <= length:
+            return [LeftBatch(entries, left.deleted, self._driver.added, None)]
+        slots = np.unique(np.concatenate(matched))
+        cuts = np.sort(np.concatenate([*changed, slots]))[length::length]
+
+        def split_values(values: Indexes, left_slots: Indexes) -> list[Indexes]:
+            order = np.argsort(left_slots)
+            return np.split(values[order], np.searchsorted(left_slots[order], cuts))
+
+        parts = [
+            split_values(entries, changed[0]),
+            *(split_values(item, item) for item in (*changed[1:], slots)),
+        ]
+        return [LeftBatch(*items) for items in zip(*parts, strict=True) if any(map(len, items))]
+
+    def update_prefixes(self, batch: LeftBatch) -> Tuples:
+        """Delete the tuples that leave the prefixes of `batch` from the lineage. Return those that enter."""
+        self._lineage.relation.delete_slots(self._lineage.find_entries(0, batch.deleted))
+        self._lineage.relation.delete_slots(deleted := batch.deleted_entries)
         deleted = deleted[self._lineage.read_truncation_flags(deleted)]
-        truncated = np.setdiff1d(self._lineage.read_unchanged_rows(deleted)[0], -1)
-        new = self._select_first_results(self._iterate_added_matches(truncated))
+        truncated = np.unique(self._lineage.read_unchanged_rows(deleted)[0])
+        new = self._select_first_results(self._iterate_added_matches(truncated, batch.matched))
         left_slots = np.union1d(new[0], truncated)
         entries = self._lineage.find_entries(0, left_slots)
         stored = self._lineage.read_unchanged_rows(entries)
@@ -70,7 +131,7 @@ class LimitedJoin:
         prefixes = self._merge_prefixes(stored, new, truncated)
         too_short = np.setdiff1d(truncated, prefixes[0][compute_ranks(prefixes[0]) == self._limit - 1])
         self._is_truncated[too_short] = False
-        incomplete = np.append(too_short, self._driver.added)
+        incomplete = np.append(too_short, batch.added)
         prefixes = concatenate_tuples(
             [
                 take_tuples(prefixes, ~find_members(prefixes[0], too_short)),
@@ -87,18 +148,22 @@ class LimitedJoin:
         """Return the lineage's last column for `tuples`, which are among the result of `update_prefixes`."""
         return pa.array(self._is_truncated[tuples[0]])
 
-    def _iterate_added_matches(self, shortened: Indexes) -> Iterator[Tuples]:
+    def _iterate_added_matches(self, shortened: Indexes, matched: Indexes | None) -> Iterator[Tuples]:
         """Yield batches of the key matches between unchanged left rows and added right rows.
 
         `shortened` has left slots of truncated prefixes. Empty ones are skipped, since they are joined again.
         """
-        is_skipped = np.zeros(len(self._reader.relations[0].states), np.bool_)
-        is_skipped[shortened] = True
-        is_skipped[self._lineage.read_unchanged_rows(self._lineage.find_entries(0, shortened))[0]] = False
+        remaining = self._lineage.read_unchanged_rows(self._lineage.find_entries(0, shortened))[0]
+        skipped = np.setdiff1d(shortened, remaining)
+        left, right = self._reader.left_indexes[1], self._reader.right_indexes[1]
+        if matched is not None:
+            matched = np.setdiff1d(matched, skipped, assume_unique=True)
+            for rows, slots in right.iterate_matches(left.read_keys(matched), AFTER_STEP & ~UNCHANGED):
+                yield [matched[rows], slots]
+            return
         slots = self._reader.relations[1].added
-        keys = self._reader.right_indexes[1].read_keys(slots)
-        for rows, left_slots in self._reader.left_indexes[1].iterate_matches(keys, UNCHANGED):
-            matches = take_tuples([left_slots, slots[rows]], ~is_skipped[left_slots])
+        for rows, left_slots in left.iterate_matches(right.read_keys(slots), UNCHANGED):
+            matches = take_tuples([left_slots, slots[rows]], ~find_members(left_slots, skipped))
             yield take_tuples(matches, self._driver.find_admitted(matches[0]))
 
     def _iterate_all_matches(self, left_slots: Indexes) -> Iterator[Tuples]:

@@ -55,10 +55,6 @@ class Lineage:
         """Return which `entries` are in a truncated prefix. Only a `MatchLimit` adds this last column."""
         return np.asarray(self.relation.read_column(self.relation.schema.names[-1], entries), np.bool_)
 
-    def delete_tuples_of_deleted_rows(self) -> None:
-        for index in self._reader.stage.key_inputs:
-            self.relation.delete_slots(self.find_entries(index, self._reader.relations[index].deleted))
-
     def find_prefixes(self, tuples: Tuples) -> Mask:
         """Return which `tuples` of the first inputs are the start of a tuple that existed before the step."""
         key_inputs, key_names = self._get_prefix_key(len(tuples))

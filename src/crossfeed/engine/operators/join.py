@@ -51,6 +51,7 @@ class TupleChanges(NamedTuple):
     batches: Iterator[tuple[Tuples, Tuples]]
     is_single_batch: bool
     shared_searches: dict[Hashable, Tuples] | None = None
+    limited_join: LimitedJoin | None = None
 
     def get_shared_searches(self) -> dict[Hashable, Tuples]:
         """Return where to keep what is derived from a batch. Only a single one can be shared."""
@@ -155,8 +156,8 @@ class JoinOperator(Operator):
             not self._finds_candidates,
             input_delta,
         )
-        if self._stage.match_limit:
-            return TupleChanges(driver, join.evaluator, iter([(no_tuples, no_tuples)]), is_single_batch=True)
+        if self._stage.match_limit and self._lineage:
+            return self._find_limited_changes(self._lineage, driver, join.evaluator, batch_row_count)
         drops_unchanged = self._drops_unchanged and not has_hot_inputs
         only_deleted, deleted = peek_single(
             join.iterate_deleted(self._evaluates_deletes or drops_unchanged), no_tuples
@@ -185,16 +186,26 @@ class JoinOperator(Operator):
 
         return changes._replace(batches=itertools.starmap(select_changed, pairs))
 
+    def _find_limited_changes(
+        self, lineage: Lineage, driver: DriverDelta, evaluator: TupleEvaluator, batch_row_count: int
+    ) -> TupleChanges:
+        """Reading a batch deletes from the lineage, and gives only the added tuples."""
+        join = LimitedJoin(self._reader, self._state.evaluator, lineage, driver)
+        batches = join.list_batches(batch_row_count)
+        pairs = ((self._no_tuples, join.update_prefixes(batch)) for batch in batches)
+        return TupleChanges(driver, evaluator, pairs, len(batches) == 1, limited_join=join)
+
     def _iterate_deltas(self, step: Step, changes: TupleChanges) -> Iterator[tuple[Delta, pa.Array]]:
         """Yield each batch's delta, and the cause of the error in each of its inserted rows."""
         hot_keys = step.hot_keys.get(self._stage.name, NO_HOT_KEYS)
+        deleted_count = len(self._lineage.relation.deleted) if self._lineage else 0
         for deleted, tuples in changes.batches:
             if not (len(deleted[0]) or len(tuples[0]) or self._stage.match_limit):
                 continue
             if self._lineage:
-                added, deleted_keys, deleted_values = self._update_lineage(
-                    self._lineage, changes, deleted, tuples
-                )
+                added = self._update_lineage(self._lineage, changes, deleted, tuples)
+                deleted_keys, deleted_values = self._lineage.read_deleted(deleted_count)
+                deleted_count = len(self._lineage.relation.deleted)
             else:
                 added = changes.evaluator.evaluate_tuples(tuples)
                 deleted_keys, deleted_values = self._read_deleted(changes.evaluator, deleted)
@@ -214,12 +225,11 @@ class JoinOperator(Operator):
 
     def _update_lineage(
         self, lineage: Lineage, changes: TupleChanges, deleted: Tuples, tuples: Tuples
-    ) -> tuple[EvaluatedTuples, list[pa.Array], list[pa.Array]]:
-        """Return the evaluated `tuples`, followed by the result of `_read_deleted` for the deleted rows."""
-        deleted_count, truncation_flags = len(lineage.relation.deleted), []
-        if self._stage.match_limit:
-            limited_join = LimitedJoin(self._reader, self._state.evaluator, lineage, changes.driver)
-            added = changes.evaluator.evaluate_tuples(limited_join.update_prefixes())
+    ) -> EvaluatedTuples:
+        """Return the evaluated `tuples`."""
+        truncation_flags = []
+        if limited_join := changes.limited_join:
+            added = changes.evaluator.evaluate_tuples(tuples)
             truncation_flags = [limited_join.get_truncation_flags(added.tuples)]
         else:
             lineage.delete_tuples(deleted)
@@ -227,7 +237,7 @@ class JoinOperator(Operator):
         lineage.delete_keys(added.tuples)
         values = [added.values[index] for index in self._partition_indexes] + truncation_flags
         lineage.add_tuples(added.tuples, self._hot_keys.read_keys(self._reader, added.tuples), values)
-        return added, *lineage.read_deleted(deleted_count)
+        return added
 
     def _build_rows(self, added: EvaluatedTuples, hot_keys: KeyDigests) -> pa.Table:
         values = [added.values[index] for index in self._partition_indexes]
