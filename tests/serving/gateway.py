@@ -106,12 +106,15 @@ async def serve_sessions(context, port):
         else:
             client.close()
 
+    async def ask_writer(request):
+        reply = collector.handle_message(request)
+        return reply and await reply
+
     registry = ConnectionRegistry(context.config.max_connections)
     server = SessionServer(context, True, registry)
     registry.cancel_statement = server.cancel_statement
-    context.ask_writer = ActivityCollector(
-        lambda request: [server.answer_administration(request)]
-    ).handle_message
+    context.ask_writer = ask_writer
+    collector = ActivityCollector(lambda request: [server.answer_administration(request)])
     try:
         await asyncio.to_thread(context.analyzers.start_server)
         async with asyncio.TaskGroup() as tasks:

@@ -25,6 +25,7 @@ from crossfeed.catalog.source_catalog import SourceCatalog, merge_tables
 from crossfeed.catalog.table_growth import find_outgrown_builds, measure_row_counts, update_estimates
 from crossfeed.config.definitions import extract_definitions
 from crossfeed.config.pipeline import Config
+from crossfeed.config.sql_views import add_sql_views, check_view_names
 from crossfeed.engine.relations.layout import build_stored_view
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.errors import ConfigError, CrossfeedError
@@ -343,6 +344,9 @@ def reconcile_catalog(
     with `expands_stars`, because a table of which it selects `*` has a new column, or, with
     `upgrades_plans`, because this release has cell errors for more of its columns, or blocks on fewer.
     """
+    if applied := stored.catalog.applied:
+        check_view_names(config, applied.sql_views)
+        config = add_sql_views(config, applied.sql_views)
     reconciliation = _Reconciliation(config, pipeline_id, stored)
     if expands_stars:
         reconciliation.find_added_columns()

@@ -10,6 +10,7 @@ from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.cli.explain_access import format_access_paths, format_egress
 from crossfeed.cli.status import fetch_status
 from crossfeed.config.pipeline import Config
+from crossfeed.config.sql_views import add_sql_views
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.model.names import match_name
 from crossfeed.planner.explain import format_plan
@@ -40,6 +41,12 @@ def describe_origin(definition: ViewDefinition, catalog: Catalog) -> str:
     return "new, so the next start builds it"
 
 
+def load_sql_views(config: Config) -> Config:
+    """Return `config` with the views that statements have defined in its pipeline."""
+    applied = read_catalog(open_existing_storage(config)).applied
+    return add_sql_views(config, applied.sql_views) if applied else config
+
+
 def select_view_names(config: Config, view_name: str | None) -> list[str]:
     """Return the configured spelling of `view_name`, or all views if it is None."""
     if view_name is None:
@@ -52,6 +59,7 @@ def select_view_names(config: Config, view_name: str | None) -> list[str]:
 
 
 def format_view_plans(config: Config, view_name: str | None) -> str:
+    config = load_sql_views(config)
     names = select_view_names(config, view_name)
     storage = open_existing_storage(config)
     if storage:

@@ -32,7 +32,7 @@ def verify_views(
     ] = False,
 ) -> None:
     """Compare mirrors with the sources, and views with their mirrors. Exit with 3 if any row differs."""
-    from crossfeed.cli.explain import select_view_names
+    from crossfeed.cli.explain import load_sql_views, select_view_names
     from crossfeed.config.loader import load_config
     from crossfeed.monitoring.report import STATUS_KEY, decode_status
     from crossfeed.sources.rate_limit import share_query_budgets
@@ -43,7 +43,7 @@ def verify_views(
 
     if is_forced and not is_repairing:
         raise ConfigError("--force needs --repair")
-    config = load_config(config_path)
+    config = load_sql_views(load_config(config_path))
     names = select_view_names(config, view_name)
     storage = open_existing_storage(config)
     if storage is None:

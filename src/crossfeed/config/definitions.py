@@ -39,6 +39,14 @@ class Definitions(msgspec.Struct, frozen=True):
         return hashlib.sha256(msgspec.msgpack.encode(self)).hexdigest()[:16]
 
 
+class SqlViewConfig(ViewConfig):
+    """A view that a statement has defined. See `crossfeed.config.sql_views`."""
+
+
+def select_file_views(config: Config) -> dict[str, ViewConfig]:
+    return {name: view for name, view in config.views.items() if not isinstance(view, SqlViewConfig)}
+
+
 def list_secret_fields(section: Section) -> set[str]:
     return {name for name, field in type(section).model_fields.items() if not field.repr}
 
@@ -53,7 +61,7 @@ def extract_definitions(config: Config) -> Definitions:
         {name: len(source.urls) for name, source in sources.items()},
         {
             name: dump_section(view, view.export and {"export": list_secret_fields(view.export)})
-            for name, view in config.views.items()
+            for name, view in select_file_views(config).items()
         },
         tuple(name for name, export in config.exports.items() if export.options != config.storage.options),
     )

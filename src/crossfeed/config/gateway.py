@@ -17,6 +17,7 @@ class UserConfig(Section):
         views: Those that the user may read. None means all, unless there are `row_filters`.
         row_filters: By view, a condition in DuckDB's dialect that the user's rows must pass.
         is_admin: Sees and cancels other users' queries.
+        can_define_views: May run CREATE and DROP, and so read every table of every source.
     """
 
     password: SecretStr = Field(min_length=1)
@@ -24,6 +25,7 @@ class UserConfig(Section):
     row_filters: dict[str, Annotated[str, StringConstraints(strip_whitespace=True, min_length=1)]] = {}
     dialect: Dialect | None = None
     is_admin: bool = False
+    can_define_views: bool = False
 
     @property
     def readable_views(self) -> frozenset[str] | None:
@@ -33,6 +35,10 @@ class UserConfig(Section):
 
     @model_validator(mode="after")
     def check_rights(self) -> Self:
+        if self.can_define_views and self.readable_views is not None:
+            raise ValueError(
+                "can_define_views gives access to every table, so it excludes views and row_filters"
+            )
         if len({name.lower() for name in self.row_filters}) < len(self.row_filters):
             raise ValueError("two names in row_filters differ only in letter case, which SQL ignores")
         return self

@@ -13,6 +13,7 @@ from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import TransientError
 from crossfeed.serving.administration.activity import ActivityRegistry
 from crossfeed.serving.admission import AdmissionQueue, Cancellation
+from crossfeed.serving.definitions.service import StoredDefinitions
 from crossfeed.serving.idle_streams import IdleStreams
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.shortcuts import Shortcuts
@@ -71,6 +72,7 @@ class ReaderContext:
         self.analyzers = Analyzers(self.config, self.database.cache_directory)
         self.idle_streams = IdleStreams(self.database)
         self.activity = ActivityRegistry()
+        self.definitions = StoredDefinitions()
 
     def wait_for_writer(self, cancellation: Cancellation, request: Any) -> Any:
         """Like `ask_writer`, for a session's thread."""

@@ -27,6 +27,7 @@ from crossfeed.cluster.transport.network import Network, describe_bind_error
 from crossfeed.columnar.allocators import start_releasing_free_memory
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.serving.context import SnapshotConfirmation
+from crossfeed.serving.definitions.service import DefinitionService
 from crossfeed.serving.node_state import NodeField
 from crossfeed.serving.processes import messages
 from crossfeed.serving.processes.client_router import ClientRouter
@@ -205,7 +206,7 @@ def _serve_views(
                 return link.request(message, HeadRead)
             case messages.ReadEgress():
                 return asyncio.to_thread(read_egress, node.storage.metadata)
-        return router.handle_message(message)
+        return definitions.handle_message(message) or router.handle_message(message)
 
     async def report_pins() -> None:
         last_report = None
@@ -264,11 +265,15 @@ def _serve_views(
     link = CoordinatorLink(node, handle_message, source.build_report)
     upper_bounds = UpperBoundWriter(node.storage.metadata)
     router = ClientRouter(pool, node.config.gateway.max_connections)
+    definitions = DefinitionService(
+        node.storage.metadata, link, lambda value: pool.publisher.set_roots({Root.DEFINITIONS: value})
+    )
     pool.handle_message, pool.handle_exit = handle_reader_message, router.remove_reader
     watcher.subscribe(lambda config: pool.publisher.set_roots({Root.USERS: config.gateway.users}))
     return asyncio.gather(
         pool.run(),
         router.collector.run(),
+        definitions.run(),
         link.run(),
         link.synchronize_clock(),
         share_clock(),

@@ -17,6 +17,7 @@ from typing import NamedTuple
 import msgspec
 
 from crossfeed.config.definitions import Definitions
+from crossfeed.config.sql_views import SqlView
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord
@@ -47,12 +48,14 @@ class AppliedDefinitions(msgspec.Struct, frozen=True):
     Attributes:
         revision: Starts at 1, and rises whenever `definitions` change.
         replaced_digests: Those of the earlier revisions, by which a file is recognized as outdated.
+        sql_views: Those that statements have defined. No request changes them.
     """
 
     definitions: Definitions
     revision: int
     request_id: str
     replaced_digests: tuple[str, ...] = ()
+    sql_views: dict[str, SqlView] = {}
 
 
 class DefinitionProblem(msgspec.Struct, frozen=True):
@@ -82,7 +85,9 @@ def accept_request(applied: AppliedDefinitions | None, request: DefinitionReques
     if digest == request.definitions.compute_digest():
         return msgspec.structs.replace(applied, request_id=request.request_id)
     digests = (*applied.replaced_digests, digest)[-_MAX_REPLACED_DIGEST_COUNT:]
-    return AppliedDefinitions(request.definitions, applied.revision + 1, request.request_id, digests)
+    return AppliedDefinitions(
+        request.definitions, applied.revision + 1, request.request_id, digests, applied.sql_views
+    )
 
 
 def _decode_record(key: str, value: bytes) -> DefinitionRequest | DefinitionProblem:

@@ -10,6 +10,8 @@ from crossfeed.serving.wire.startup import Authenticator, Login
 from tests.serving.gateway import DUCKDB_OPTIONS, Gateway, load_view
 from tests.serving.shards import ShardedGateway
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 SALES_SQL = """
     SELECT i AS id, ['EMEA', 'APAC', NULL][i % 3 + 1] AS region, (i * 1.25)::DECIMAL(12,2) AS amount,
         if(i % 3 = 0, (i % 50)::VARCHAR, 'secret' || i % 50) AS code, if(i % 3 = 0, 1 + i % 7, 0) AS divisor,

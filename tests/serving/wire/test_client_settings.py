@@ -9,6 +9,8 @@ import pytest
 
 from crossfeed.installation.binaries import get_executable
 
+pytestmark = pytest.mark.integration
+
 SEQUELIZE_DIRECTORY = Path(__file__).with_name("sequelize")
 
 

@@ -115,6 +115,7 @@ def test_sqlalchemy_reflection_and_pandas(shared_gateway):
     assert sorted(inspector.get_table_names()) == [ODD_NAME, "freight"]
     assert "crossfeed" in inspector.get_schema_names()
     assert sorted(inspector.get_view_names("crossfeed")) == [
+        "definitions",
         "egress",
         "errors",
         "positions",

@@ -17,6 +17,7 @@ process_count = 2
 threads = 1
 [gateway.users]
 crossfeed = { password = "x", is_admin = true }
+engineer = { password = "x", can_define_views = true }
 analyst = { password = "x" }
 emea = { password = "x", row_filters = { sales = "region = 'EMEA'" } }
 """

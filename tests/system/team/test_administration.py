@@ -9,6 +9,8 @@ import pytest
 
 from tests.waiting import wait_until
 
+pytestmark = pytest.mark.system
+
 ENDLESS_SQL = "SELECT max(a.id + b.id + c.id + d.id + random()) FROM sales a, sales b, sales c, sales d"
 STATE_SQL = "SELECT usename, state, query FROM pg_stat_activity WHERE pid = %s"
 

@@ -21,6 +21,7 @@ from crossfeed.config.definitions import Definitions, extract_definitions, merge
 from crossfeed.config.loader import load_config
 from crossfeed.config.pipeline import Config
 from crossfeed.config.settings import is_used_by_role, list_settings, needs_restart
+from crossfeed.config.sql_views import add_sql_views
 from crossfeed.model.clock import CLOCK_SOURCE
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.storage.definition_records import AppliedDefinitions, UnknownOutcomeError
@@ -153,7 +154,8 @@ class ConfigWatcher:
         with self._lock:
             file_config = self._add_own_source(file_config)
             self.file_config, applied = file_config, self._applied
-            self.config = merge_definitions(file_config, applied.definitions) if applied else file_config
+            config = merge_definitions(file_config, applied.definitions) if applied else file_config
+            self.config = add_sql_views(config, applied.sql_views) if applied else config
             self.handle_change(self.config)
 
     def adopt_definitions(self, applied: AppliedDefinitions | None) -> Config:
@@ -162,6 +164,9 @@ class ConfigWatcher:
             if applied and not (self._applied and self._applied.request_id == applied.request_id):
                 self._applied = applied
                 self.adopt_file(self.load_secrets(applied.definitions))
+            elif applied and self._applied and self._applied.sql_views != applied.sql_views:
+                self._applied = applied
+                self.adopt_file(self.file_config)
             return self.config
 
     def _add_own_source(self, config: Config) -> Config:

@@ -24,8 +24,9 @@ from crossfeed.catalog.reconciliation import (
 )
 from crossfeed.catalog.table_growth import find_outgrown_builds
 from crossfeed.cluster.configuration.reload import ConfigWatcher
+from crossfeed.cluster.configuration.statements import decide_statements
 from crossfeed.cluster.coordinator.builds.registry import Builds
-from crossfeed.cluster.runtime.node import RepeatedErrorLog
+from crossfeed.cluster.runtime.node import RepeatedErrorLog, wait_for_event
 from crossfeed.config.definitions import check_url_is_known, extract_definitions, merge_definitions
 from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, FencedError, TransientError
 from crossfeed.storage.definition_records import (
@@ -99,6 +100,16 @@ class CatalogOwner:
                     if (catalog := exclude_failed_builds(get_views(), causes)) != self.catalog:
                         await asyncio.to_thread(self._record.write, catalog)
                         await handle_change()
+            if builds.membership.statements.is_filled.is_set():
+                async with builds.catalog_lock:
+                    statements, send_outcomes = builds.membership.statements.take_statements()
+                    arguments = (self._watcher.config, self._storage.pipeline_id, get_views(), statements)
+                    catalog, outcomes = await asyncio.to_thread(decide_statements, *arguments)
+                    if catalog != self.catalog:
+                        await asyncio.to_thread(self._record.write, catalog)
+                        self._watcher.adopt_definitions(catalog.applied)
+                        await handle_change()
+                    send_outcomes(outcomes)
             blocked_shards = [
                 key
                 for key, item in builds.membership.captures.items()
@@ -110,15 +121,16 @@ class CatalogOwner:
             if is_due and (request or self._first_request or blocked_shards or needs_plans):
                 async with builds.catalog_lock:
                     previous = self.catalog
-                    arguments = (request, request_revision, get_views(), blocked_shards)
-                    await asyncio.to_thread(self._reconcile, *arguments)
+                    await asyncio.to_thread(
+                        self._reconcile, request, request_revision, get_views(), blocked_shards
+                    )
                     if self.catalog is not previous:
                         await handle_change()
                 tried_inputs, retry_at = inputs, time.monotonic() + _RETRY_DELAY
             elif (pruned := prune_catalog(get_views())) != self.catalog:
                 await asyncio.to_thread(self._record.write, pruned)
                 await handle_change()
-            await asyncio.sleep(_POLL_INTERVAL)
+            await wait_for_event(builds.membership.statements.is_filled, _POLL_INTERVAL)
 
     def _create_first_request(self) -> DefinitionRequest | None:
         """Return this node's definitions if the pipeline has none, unless its builds came from others."""

@@ -32,6 +32,7 @@ from crossfeed.cluster.runtime.node import Node
 from crossfeed.cluster.runtime.recovery import is_view_object_of_earlier_era
 from crossfeed.cluster.transport.connection import Connection
 from crossfeed.cluster.transport.messages import (
+    ChangeViews,
     ClockRead,
     LeaseOverdue,
     LookUpRows,
@@ -248,6 +249,8 @@ async def run_coordinator(
             connection.close()
         elif isinstance(message, LookUpRows):
             return await membership.relay_lookup(message)
+        elif isinstance(message, ChangeViews):
+            return await membership.statements.submit_statement(message.statement)
         elif isinstance(message, ReadHead):
             return await membership.relay_head_request(message)
         elif isinstance(message, ReadClock):

@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from crossfeed.config.sql_views import ViewStatement
 from crossfeed.engine.distribution.routing import Channel
 from crossfeed.engine.step import Step
 from crossfeed.model.access import AccessReport, LookupTotals
@@ -198,6 +199,19 @@ class RowsFound(_Message, frozen=True):
     query_count: int
     source_byte_count: int
     next_page_token: bytes | None = None
+
+
+class ChangeViews(_Message, frozen=True):
+    """A gateway's request to the coordinator."""
+
+    statement: ViewStatement
+
+
+class ViewsChanged(_Message, frozen=True):
+    """The newest `build` of the view that was defined, or the SQLSTATE, message and hint of a refusal."""
+
+    build: int | None = None
+    error: tuple[str, str, str | None] | None = None
 
 
 class ReadHead(_Message, frozen=True):
@@ -605,6 +619,8 @@ Message = (
     | ViewsRead
     | LookUpRows
     | RowsFound
+    | ChangeViews
+    | ViewsChanged
     | ReadHead
     | HeadRead
     | ReadClock

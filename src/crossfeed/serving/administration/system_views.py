@@ -1,4 +1,4 @@
-"""The rows behind `pg_stat_activity` and `pg_stat_statements`, and the functions that act on sessions.
+"""The rows of `pg_stat_activity`, `pg_stat_statements` and `crossfeed.definitions`, and their functions.
 
 The private PostgreSQL runs these queries, so they can join any catalog table. It gets the rows that the user
 may see in a setting, which setup.sql reads. Its functions only ask: the gateway checks the rights again.
@@ -6,8 +6,8 @@ may see in a setting, which setup.sql reads. Its functions only ask: the gateway
 
 import json
 import re
-from collections.abc import Callable
 from datetime import UTC, datetime
+from functools import partial
 from typing import Any
 
 from crossfeed.serving.administration.messages import (
@@ -18,6 +18,9 @@ from crossfeed.serving.administration.messages import (
     SignalSession,
 )
 from crossfeed.serving.administration.statistics import ShapeTotals, compute_query_id
+from crossfeed.serving.admission import Cancellation
+from crossfeed.serving.context import ReaderContext
+from crossfeed.serving.definitions.service import RefreshDefinitions
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.wire.startup import DATABASE_NAME, Login
 
@@ -28,11 +31,12 @@ _WAIT_EVENT_TYPES = {"ClientRead": "Client", "Admission": "IPC", None: None}
 
 
 class SystemViews:
-    """Belongs to one session. `ask_writer` blocks until the writer has replied."""
+    """Belongs to one session."""
 
-    def __init__(self, login: Login, ask_writer: Callable[[Any], Any]) -> None:
+    def __init__(self, context: ReaderContext, login: Login, cancellation: Cancellation) -> None:
+        self._context, self._login = context, login
         self._owner_name = None if login.is_admin else login.user_name
-        self._ask_writer = ask_writer
+        self._ask_writer = partial(context.wait_for_writer, cancellation)
 
     def build_settings(self, sql: str) -> dict[str, str]:
         rows: dict[str, list[dict[str, Any]]] = {}
@@ -41,6 +45,13 @@ class SystemViews:
         if _SHAPES_PATTERN.search(sql):
             shapes = self._ask_writer(ListShapes(self._owner_name))
             rows["shapes"] = [_describe_shape(name, text, totals) for (name, text), totals in shapes.items()]
+        if "definitions" in sql.lower() and self._login.view_names is None:
+            self._ask_writer(RefreshDefinitions())
+            rows["definitions"] = [
+                {"view_name": name, "kind": view.kind, "dialect": view.dialect, "owner": view.owner}
+                | {"definition": view.sql, "reads": view.view_names}
+                for name, view in self._context.definitions.sql_views.items()
+            ]
         return {"crossfeed.system_rows": json.dumps(rows)} if rows else {}
 
     def handle_request(self, state: str, arguments: list[Any]) -> None:

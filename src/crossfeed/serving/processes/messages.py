@@ -19,6 +19,7 @@ class Root(Enum):
 
     USERS = 1
     QUERY_NODES = 2
+    DEFINITIONS = 3
 
 
 @dataclass(frozen=True)

@@ -215,6 +215,8 @@ class _Reader:
         self._database.replace_views({name: state for name, state in roots.items() if isinstance(name, str)})
         if Root.USERS in roots and self._sessions:
             self._sessions.set_users(roots[Root.USERS])
+        if Root.DEFINITIONS in roots and self._sessions:
+            self._sessions.set_definitions(roots[Root.DEFINITIONS])
         if Root.QUERY_NODES in roots and self._query_nodes:
             self._query_nodes.set_nodes(roots[Root.QUERY_NODES])
 

@@ -4,6 +4,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
+from crossfeed.config.sql_views import DropViews
+from crossfeed.serving.definitions.syntax import DefineView, parse_definition
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.lexer import Token, TokenKind, TokenStream, join_tokens, tokenize_sql
 from crossfeed.serving.wire.encoding import CopyFormat
@@ -131,7 +133,20 @@ class Control:
     name: str | None = None
 
 
-Command = Query | Prepare | Execute | CopyOut | DeclareCursor | Fetch | Show | Set | EndTransaction | Control
+Command = (
+    Query
+    | Prepare
+    | Execute
+    | CopyOut
+    | DeclareCursor
+    | Fetch
+    | Show
+    | Set
+    | EndTransaction
+    | Control
+    | DefineView
+    | DropViews
+)
 
 
 def parse_command(tokens: list[Token]) -> Command:
@@ -194,6 +209,14 @@ def _parse_explain(stream: TokenStream, _: str) -> Command:
             raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, f"EXPLAIN option {option_text} is not supported")
         option = stream.expect(*names) if stream.expect(",", ")") == "," else None
     return _parse_query(stream.take_remainder(), "EXPLAIN ANALYZE" if is_analyzed else "EXPLAIN")
+
+
+def _parse_definition(stream: TokenStream, keyword: str) -> Command:
+    if (command := parse_definition(stream, keyword)) is None:
+        raise build_read_only_error(keyword.upper())
+    if isinstance(command, DefineView):
+        _parse_query(command.tokens)
+    return command
 
 
 def _parse_lock(stream: TokenStream, _: str) -> Command:
@@ -392,6 +415,7 @@ _PARSERS: dict[str, Callable[[TokenStream, str], Command]] = {
     **dict.fromkeys(["savepoint", "release"], _parse_savepoint),
     **dict.fromkeys(["close", "deallocate", "unlisten"], _parse_name_or_all),
     **dict.fromkeys(["fetch", "move"], _parse_fetch),
+    **dict.fromkeys(["create", "drop"], _parse_definition),
     "copy": _parse_copy,
     "declare": _parse_declare,
     "discard": _parse_discard,

@@ -15,6 +15,7 @@ import duckdb
 from crossfeed.model.schema import Column
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
+from crossfeed.serving.definitions.saved_queries import list_saved_relations
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.planning.plan import Decision, Placement, QueryPlan
 from crossfeed.serving.planning.scan_emitter import PlanOptions
@@ -237,6 +238,8 @@ class QueryCompiler:
             for name, state in views.items()
             if state.table and self._login.can_read(name)
         }
+        saved = list_saved_relations(self._context.definitions, self._login.view_names)
+        relations += [item for item in saved if item.name not in columns]
         return relations + [Relation(VIEW_SCHEMA, name, columns[name]) for name in sorted(columns)]
 
     def _analyze_with_views(self, query: Query) -> Analysis:

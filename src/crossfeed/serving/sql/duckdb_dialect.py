@@ -14,6 +14,7 @@ from crossfeed.serving.wire.pg_types import PgType
 # In DuckDB, FLOAT has 4 bytes and NUMERIC has 3 decimal places. Both would round PostgreSQL clients' values.
 _WIDENED_TYPES = {"float": "DOUBLE", "numeric": "DECIMAL(38,10)", "decimal": "DECIMAL(38,10)"}
 _CATALOG_NAMES = {
+    "definitions",
     "information_schema",
     "regclass",
     "regtype",

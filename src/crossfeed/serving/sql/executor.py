@@ -7,8 +7,10 @@ from functools import partial
 
 import pyarrow as pa
 
+from crossfeed.config.sql_views import DropViews
 from crossfeed.serving.administration.activity import SessionActivity
 from crossfeed.serving.admission import Cancellation
+from crossfeed.serving.definitions.syntax import DefineView
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.commands import (
     Command,
@@ -262,6 +264,12 @@ class Executor:
                 tag = self._declare_cursor(command)
             case Prepare():
                 tag = self._prepare_query(command)
+            case DefineView() | DropViews():
+                if self.status is not TransactionStatus.IDLE:
+                    message = "views cannot be created or dropped inside a transaction block"
+                    raise SqlError(SqlState.ACTIVE_SQL_TRANSACTION, message, "switch on autocommit")
+                self.reader.end_transaction()  # The next statement must see the result.
+                tag = self.reader.definitions.execute_statement(command, self.reader.describe_query)
             case Set():
                 self.settings.set_value(command.name, command.value, command.is_local)
                 tag = command.tag

@@ -9,6 +9,7 @@ from typing import Any
 from crossfeed.serving.administration.system_views import SystemViews
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.context import ReaderContext
+from crossfeed.serving.definitions.session import SessionDefinitions
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, SnapshotLostError
 from crossfeed.serving.sql.commands import Parameters, Query, build_query
 from crossfeed.serving.sql.compiler import QueryCompiler, list_references
@@ -49,7 +50,7 @@ class SnapshotReader:
         self._cancellation = cancellation
         self.transaction = transaction = ReadTransaction(context, login, settings, cancellation)
         analyzer = context.analyzers.get_analyzer(login.view_names)
-        self._system_views = views = SystemViews(login, partial(context.wait_for_writer, cancellation))
+        self._system_views = views = SystemViews(context, login, cancellation)
         self.front_end = FrontEnd(
             analyzer, login.user_name, settings, cancellation, self._handle_request, views.build_settings
         )
@@ -65,10 +66,14 @@ class SnapshotReader:
         self._execution = QueryExecution(
             context, transaction, self._compiler, self.front_end, cancellation, write_warning
         )
+        self.definitions = SessionDefinitions(context, login, settings, cancellation)
         self._waiter = PositionWaiter(context, login, transaction, cancellation)
 
     def describe_query(self, query: Query, reads_rows: bool = False) -> list[ResultColumn]:
         """Return the result columns of `query` without running it. `reads_rows` is set for a cursor."""
+        return self.definitions.run_expanded(query, partial(self._describe_query, reads_rows=reads_rows))
+
+    def _describe_query(self, query: Query, reads_rows: bool) -> list[ResultColumn]:
         if analysis := self._compiler.analyze_query(query):
             if reads_rows and analysis.relations:
                 with self.transaction.enter_query(list_references(analysis), reads_rows):
@@ -83,11 +88,11 @@ class SnapshotReader:
         return self._execution.describe_result(query.prefix, sql, references, reads_rows)
 
     def infer_parameter_types(self, query: Query) -> list[PgType]:
-        return self._compiler.infer_parameter_types(query)
+        return self.definitions.run_expanded(query, self._compiler.infer_parameter_types)
 
     def reads_time_zone(self, query: Query) -> bool:
         """Return whether `query` may read TimeZone for each row. DuckDB's dialect reads it only once."""
-        analysis = self._compiler.analyze_query(query)
+        analysis = self.definitions.run_expanded(query, self._compiler.analyze_query)
         return analysis is not None and not query.prefix and depends_on_time_zone(analysis)
 
     def evaluate_arguments(self, arguments: Sequence[str], types: Sequence[PgType]) -> Parameters:
@@ -103,6 +108,9 @@ class SnapshotReader:
 
     def start_query(self, query: Query, row_format: RowFormat) -> tuple[list[ResultColumn], RowStream]:
         """Run `query` until it has produced its first rows."""
+        return self.definitions.run_expanded(query, partial(self._admit_query, row_format=row_format))
+
+    def _admit_query(self, query: Query, row_format: RowFormat) -> tuple[list[ResultColumn], RowStream]:
         queue = self._context.database.query_queue
         if queue.is_overloaded and self._names_view(query):
             with queue.reserve_slot(self._cancellation):

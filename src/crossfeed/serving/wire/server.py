@@ -18,6 +18,7 @@ from crossfeed.config.gateway import UserConfig
 from crossfeed.serving.administration.messages import CollectActivity, SignalSession
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.context import ReaderContext
+from crossfeed.serving.definitions.service import StoredDefinitions
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, translate_transient_errors
 from crossfeed.serving.watchdog import watch_queries
 from crossfeed.serving.wire.protocol import ClientSocket
@@ -122,6 +123,9 @@ class SessionServer:
                 error = FatalSqlError(SqlState.QUERY_CANCELED, "the client closed the connection")
                 connection.cancellation.cancel_statement(error)
         return [connection.cancellation for connection in connections]
+
+    def set_definitions(self, definitions: StoredDefinitions) -> None:
+        self._context.definitions = definitions
 
     def set_users(self, users: dict[str, UserConfig]) -> None:
         """Also end each session whose user has lost a right. Any thread may call this."""

@@ -40,6 +40,7 @@ class Login:
     parameters: dict[str, str]
     is_anonymous: bool = False
     is_admin: bool = False
+    can_define_views: bool = False
     row_filters: Mapping[str, str] = field(default_factory=dict)
     """By the view's name in folded case."""
 
@@ -109,7 +110,7 @@ class Authenticator:
         if (account := accounts.get(login.user_name)) is None:
             return True
         current = _build_login(login.user_name, account.user, login.parameters)
-        if login.is_admin > current.is_admin:
+        if login.is_admin > current.is_admin or login.can_define_views > current.can_define_views:
             return True
         return current.view_names is not None and (
             login.view_names is None
@@ -199,7 +200,14 @@ class Authenticator:
 
 def _build_login(user_name: str, user: UserConfig, parameters: dict[str, str]) -> Login:
     row_filters = {fold_case(name): text for name, text in user.row_filters.items()}
-    return Login(user_name, user.readable_views, parameters, is_admin=user.is_admin, row_filters=row_filters)
+    return Login(
+        user_name,
+        user.readable_views,
+        parameters,
+        is_admin=user.is_admin,
+        can_define_views=user.can_define_views,
+        row_filters=row_filters,
+    )
 
 
 def _exchange_sasl(client: ClientSocket, challenge: bytes) -> MessageBody:

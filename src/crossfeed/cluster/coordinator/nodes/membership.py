@@ -5,6 +5,7 @@ import math
 import time
 from collections.abc import Callable, Iterator
 
+from crossfeed.cluster.configuration.statements import StatementQueue
 from crossfeed.cluster.coordinator.nodes.worker_pool import WorkerPool
 from crossfeed.cluster.transport.connection import Connection
 from crossfeed.cluster.transport.messages import (
@@ -63,6 +64,7 @@ class Membership(WorkerPool):
         self.served_reports: dict[Connection, ServedReport] = {}
         self._checkpoint_pins: dict[Connection, tuple[dict[int, int], float]] = {}
         self.query_nodes: dict[Connection, QueryNodeReport] = {}
+        self.statements = StatementQueue()
         self.serving_changed = asyncio.Event()
         self.compactors: list[Connection] = []
         self.view_reports: dict[int, ViewReport] = {}

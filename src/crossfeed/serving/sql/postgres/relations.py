@@ -56,6 +56,10 @@ class Relation(NamedTuple):
         return [source_type for source_type in types if source_type and source_type.kind == "enum"]
 
 
+class SavedRelation(Relation):
+    """A saved query. Only the catalog shows it, since a query has it replaced before its analysis."""
+
+
 class Definition(NamedTuple):
     """A relation or an enum. `create_sql` returns its OID. So does `change_oid_sql`, after a commit."""
 
@@ -118,7 +122,7 @@ def _assign_oids(names: Iterable[str], first_oid: int) -> list[int]:
 
 
 def _get_relation_kind(relation: Relation) -> str:
-    return "TABLE" if relation.schema == "public" else "VIEW"
+    return "TABLE" if relation.schema == "public" and not isinstance(relation, SavedRelation) else "VIEW"
 
 
 def _list_create_statements(relation: Relation, enum_names: Mapping[SourceType, str]) -> Iterator[str]:

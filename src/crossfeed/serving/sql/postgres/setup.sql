@@ -74,7 +74,9 @@ CREATE VIEW pg_catalog.pg_stat_statements AS
         mean_exec_time float8, rows bigint, total_cpu_time float8, failed_calls bigint, cached_calls bigint,
         maintained_calls bigint, rollup_calls bigint
     );
-GRANT SELECT ON pg_stat_statements TO PUBLIC;
+CREATE VIEW crossfeed.definitions AS SELECT * FROM json_to_recordset(information_schema.get_system_rows('definitions'))
+    AS definitions (view_name text, kind text, dialect text, owner text, definition text, reads text[]);
+GRANT SELECT ON pg_stat_statements, crossfeed.definitions TO PUBLIC;
 CREATE FUNCTION pg_catalog.pg_stat_statements_reset() RETURNS timestamptz LANGUAGE plpgsql AS $$
 BEGIN
     RAISE INFO SQLSTATE 'CF004' USING MESSAGE = '[]';

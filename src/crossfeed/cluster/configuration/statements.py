@@ -1,0 +1,105 @@
+"""The coordinator's decisions on CREATE and DROP statements.
+
+A statement is a change and not a whole set of definitions, and only the catalog's owner applies it, to the
+catalog that it is about to replace. So neither another statement nor an apply can lose it.
+"""
+
+import asyncio
+import dataclasses
+from collections.abc import Callable, Sequence
+
+from msgspec.structs import replace
+
+from crossfeed.catalog.reconciliation import plan_build, reconcile_catalog
+from crossfeed.catalog.source_catalog import SourceCatalog
+from crossfeed.cluster.transport.messages import ViewsChanged
+from crossfeed.config.definitions import select_file_views
+from crossfeed.config.pipeline import Config
+from crossfeed.config.sql_views import (
+    CreateView,
+    StatementError,
+    ViewStatement,
+    add_sql_views,
+    apply_statement,
+    list_inputs,
+)
+from crossfeed.model.errors import CrossfeedError, TransientError
+from crossfeed.storage.records import Catalog, ViewSnapshot
+
+_REFUSED_STATE, _UNAVAILABLE_STATE = "42P17", "57P03"
+
+
+def decide_statements(
+    config: Config, pipeline_id: str, stored: ViewSnapshot, statements: Sequence[ViewStatement]
+) -> tuple[Catalog, list[ViewsChanged]]:
+    """Return the catalog after those of `statements` that are accepted, and the outcome of each.
+
+    They are planned together if possible, so that the new views share their backfills.
+    """
+    try:
+        catalog = _plan_statements(config, pipeline_id, stored, statements)
+        return catalog, [ViewsChanged(_find_build(catalog, statement)) for statement in statements]
+    except CrossfeedError as error:
+        if len(statements) == 1:
+            state = _UNAVAILABLE_STATE if isinstance(error, TransientError) else _REFUSED_STATE
+            state = error.state if isinstance(error, StatementError) else state
+            return stored.catalog, [ViewsChanged(error=(state, error.message, error.hint))]
+    outcomes = []
+    for statement in statements:
+        catalog, [outcome] = decide_statements(config, pipeline_id, stored, [statement])
+        stored = dataclasses.replace(stored, catalog=catalog)
+        outcomes.append(outcome)
+    return stored.catalog, outcomes
+
+
+def _plan_statements(
+    config: Config, pipeline_id: str, stored: ViewSnapshot, statements: Sequence[ViewStatement]
+) -> Catalog:
+    if (applied := stored.catalog.applied) is None:
+        raise TransientError("the pipeline's first file has not been applied yet")
+    views = applied.sql_views
+    for statement in statements:
+        previous, views = views, apply_statement(views, select_file_views(config), statement)
+        if isinstance(statement, CreateView) and views != previous and not statement.view.is_materialized:
+            inputs = (views[name] for name in list_inputs(views, [statement.name]) if name in views)
+            if not statement.view.columns and any(item.reads_source for item in inputs):
+                # No gateway can run this query, so only the planner can check it.
+                trial = add_sql_views(config, views, [statement.name])
+                plan_build(trial, statement.name, 0, SourceCatalog(trial, pipeline_id))
+    if views == applied.sql_views:
+        return stored.catalog
+    catalog = replace(stored.catalog, applied=replace(applied, sql_views=views))
+    if add_sql_views(config, views).views == add_sql_views(config, applied.sql_views).views:
+        return catalog
+    return reconcile_catalog(config, pipeline_id, dataclasses.replace(stored, catalog=catalog))
+
+
+def _find_build(catalog: Catalog, statement: ViewStatement) -> int | None:
+    name = statement.name if isinstance(statement, CreateView) else None
+    builds = (item.build for item in catalog.definitions if item.name == name and not item.is_removed)
+    return max(builds, default=None)
+
+
+class StatementQueue:
+    """The statements that wait for the catalog's owner. Runs in the coordinator's event loop."""
+
+    def __init__(self) -> None:
+        self.is_filled = asyncio.Event()
+        self._pending: list[tuple[ViewStatement, asyncio.Future[ViewsChanged]]] = []
+
+    async def submit_statement(self, statement: ViewStatement) -> ViewsChanged:
+        self._pending.append((statement, outcome := asyncio.get_running_loop().create_future()))
+        self.is_filled.set()
+        return await outcome
+
+    def take_statements(self) -> tuple[list[ViewStatement], Callable[[Sequence[ViewsChanged]], None]]:
+        """Also return the function that sends their outcomes."""
+
+        def send_outcomes(outcomes: Sequence[ViewsChanged]) -> None:
+            for (_, future), outcome in zip(pending, outcomes, strict=True):
+                if not future.done():
+                    future.set_result(outcome)
+
+        pending, self._pending = self._pending, []
+        self.is_filled.clear()
+        return [statement for statement, _ in pending], send_outcomes

@@ -1,0 +1,102 @@
+"""Replaces each saved query in a client's query by its text, so the caller's rights and filters apply."""
+
+from collections.abc import Collection
+from functools import cache, lru_cache
+
+from crossfeed.config.sql_views import SqlView, SqlViews
+from crossfeed.model.schema import Column
+from crossfeed.model.types import quote_identifier
+from crossfeed.serving.definitions.service import StoredDefinitions
+from crossfeed.serving.definitions.table_names import NAME_KINDS, list_table_names
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.planning.syntax import VIEW_SCHEMA
+from crossfeed.serving.sql.lexer import MAX_TOKEN_COUNT, Token, tokenize_sql
+from crossfeed.serving.sql.postgres.relations import SavedRelation
+from crossfeed.serving.wire.startup import Login
+
+
+def find_name(name: str, names: Collection[str], dialect: str) -> str | None:
+    """Return the spelling in `names` of a table's `name`. DuckDB's dialect ignores case."""
+    if name in names or dialect != "duckdb":
+        return name if name in names else None
+    return next((other for other in names if other.lower() == name.lower()), None)
+
+
+def mentions_saved_query(tokens: list[Token], lower_case_names: frozenset[str]) -> bool:
+    return not lower_case_names.isdisjoint(
+        [text.strip('"').lower() for kind, text, _ in tokens if kind in NAME_KINDS]
+    )
+
+
+@lru_cache(256)
+def list_saved_relations(
+    definitions: StoredDefinitions, readable_names: frozenset[str] | None
+) -> list[SavedRelation]:
+    """Return the saved queries that a user with `readable_names` can run."""
+    views = definitions.sql_views
+
+    @cache
+    def is_usable(name: str) -> bool:
+        if name not in views or views[name].is_materialized or not views[name].view_names:
+            return readable_names is None or name in readable_names
+        return all(map(is_usable, views[name].view_names))
+
+    return [
+        SavedRelation(VIEW_SCHEMA, name, tuple(Column(*pair) for pair in view.columns))
+        for name, view in views.items()
+        if view.columns and is_usable(name)
+    ]
+
+
+def expand_saved_queries(
+    tokens: list[Token], views: SqlViews, login: Login, dialect: str, is_nested: bool = False
+) -> list[Token]:
+    """In a nested query, each view's name gets its schema, so that no CTE of the caller can shadow it."""
+    expanded: list[Token] = []
+    end = 0
+    for table in list_table_names(tokens, dialect == "duckdb"):
+        if table.view_name is None:
+            continue
+        name = find_name(table.view_name, views, dialect)
+        if name is None or views[name].is_materialized:
+            if is_nested and len(table.path) == 1 and not table.view_name.startswith("pg_"):
+                expanded += [*tokens[end : table.start], *_tokenize_text(f"{VIEW_SCHEMA}.")]
+                end = table.start
+            continue
+        _check_use(name, views[name], login, dialect)
+        expanded += tokens[end : table.start]
+        if expanded[-1].keyword == "only":
+            expanded.pop()
+        if expanded[-1].keyword == "table":
+            expanded[-1:] = _tokenize_text("SELECT * FROM")
+        body = expand_saved_queries(_tokenize_text(views[name].sql), views, login, dialect, is_nested=True)
+        alias = "" if table.has_alias else quote_identifier(name)
+        expanded += [*_tokenize_text("("), *body, *_tokenize_text(f") {alias}")]
+        if len(expanded) > MAX_TOKEN_COUNT:
+            message = f"with its saved queries, the query has more than {MAX_TOKEN_COUNT} tokens"
+            raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, message, "materialize some of them")
+        end = table.end
+    return expanded + tokens[end:] if expanded else tokens
+
+
+def _check_use(name: str, view: SqlView, login: Login, dialect: str) -> None:
+    """A query that reads no view has its data in its text, so it needs a right of its own."""
+    if not view.view_names and not login.can_read(name):
+        raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f"permission denied for view {name}")
+    if view.reads_source:
+        raise SqlError(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            f'view "{name}" reads a source\'s table, so only materialized views can use it',
+            "define it with CREATE MATERIALIZED VIEW",
+        )
+    if view.dialect != dialect:
+        raise SqlError(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            f'view "{name}" is a saved query in another dialect',
+            f"SET crossfeed.dialect = '{view.dialect}'",
+        )
+
+
+@lru_cache(1024)
+def _tokenize_text(sql: str) -> list[Token]:
+    return list(tokenize_sql(sql))
