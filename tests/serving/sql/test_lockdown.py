@@ -70,7 +70,7 @@ def test_layer_2_snapshot_is_read_only(shared_gateway):
         ("DELETE FROM freight", "25006"),
         ("COMMIT; DELETE FROM cache.storage.rows_0", "25006"),
         ("BEGIN READ WRITE; UPDATE freight SET amount = 0", "25006"),
-        ("/* comment */ dRoP VIEW freight", "25006"),
+        ("/* comment */ dRoP TABLE freight", "25006"),
         ("CREATE TEMP MACRO count(x) AS 1", "25006"),
         ("ATTACH ':memory:'", "25006"),
         ("CHECKPOINT", "25006"),
