@@ -9,6 +9,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from crossfeed.model.access import ACCESS_PATHS
+from crossfeed.monitoring.queries import collect_query_metrics
 from crossfeed.monitoring.report import PipelineStatus, ViewState, compute_cost
 
 _ROLES = ("coordinator", "capture", "worker", "gateway", "compactor")
@@ -49,6 +50,7 @@ class _StatusCollector(Collector):
             yield from self._collect_egress()
             yield from self._collect_mirrors()
             yield from self._collect_exports()
+            yield from collect_query_metrics(status.queries)
             yield from self._collect_verification()
             counts = Counter(node.role for node in status.nodes)
             roles = (*_ROLES, "exporter") if status.exports else _ROLES

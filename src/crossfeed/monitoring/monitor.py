@@ -159,6 +159,7 @@ class Monitor:
             currency=config.monitoring.currency,
             definitions_revision=self._definitions_revision,
             definitions_problem=self._definitions_problem,
+            queries={str(item.address): item.queries for item in membership.served_reports.values()},
             verification=self._verification.tables,
         )
         self.history = (*self.history[1 - _HISTORY_LENGTH :], HistoryPoint.from_status(self.status))

@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 
 from crossfeed.model.access import AccessReport
+from crossfeed.model.query_statistics import QueryReport
 from crossfeed.model.repairs import RepairSummary
 from crossfeed.model.status import LAGGING_THRESHOLD, MAX_LAG_SECONDS, EgressTotal, Freshness
 from crossfeed.storage.verification_record import TableVerification
@@ -151,6 +152,7 @@ class PipelineStatus(msgspec.Struct, frozen=True):
     definitions_revision: int | None = None
     definitions_problem: str | None = None
     verification: tuple[TableVerification, ...] = ()
+    queries: dict[str, QueryReport] = {}
 
     def list_problems(self) -> list[str]:
         """Return why the views are not all served and within `MAX_LAG_SECONDS` of their sources."""

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from crossfeed.model.status import EgressTotal
+from crossfeed.monitoring.queries import GATEWAY_HEADERS, SHAPE_HEADERS, list_gateway_rows, list_shape_rows
 from crossfeed.monitoring.report import (
     NO_COORDINATOR_MESSAGE,
     BackfillProgress,
@@ -102,6 +103,8 @@ def build_tables(status: PipelineStatus) -> list[TextTable]:
         TextTable(
             "Positions", position_headers, [row for v in views for row in _list_position_rows(v)], True
         ),
+        TextTable("Queries", GATEWAY_HEADERS, list_gateway_rows(status.queries), True),
+        TextTable("Costliest queries", SHAPE_HEADERS, list_shape_rows(status.queries), True),
         TextTable("Egress", egress_headers, list(_list_egress_rows(status)), True),
         TextTable("Mirrors", access_headers, [row for v in views for row in _list_access_rows(v)], True),
         TextTable("Nodes", ("Role", "Address", "Detail"), list(nodes), True),

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -89,6 +90,25 @@ def test_statements_are_counted_without_literals(shop):
         assert other.execute(sql, [shape]).fetchall() == []
         admin.execute("SELECT pg_stat_statements_reset()")
         assert admin.execute(sql, [shape]).fetchall() == []
+
+
+def test_status_page_and_metrics_have_shapes(shop):
+    def read_page(path=""):
+        with urllib.request.urlopen(f"{page_url.rstrip('/')}/{path}") as response:
+            return response.read().decode()
+
+    page_url = json.loads(shop.pipeline.run_command("status", "--json"))["page_url"]
+    with shop.connect("crossfeed") as admin:
+        admin.execute("SELECT pg_stat_statements_reset()")
+        admin.execute(
+            "SELECT sum(a.id * b.id % 7) FROM sales a, sales b WHERE a.region = b.region || 'private'"
+        )
+    wait_until(lambda: "WHERE a.region = b.region || $2" in read_page())
+    metrics = read_page("metrics")
+    assert (
+        "crossfeed_query_seconds_bucket" in metrics and "crossfeed_query_shape_cpu_seconds_total{" in metrics
+    )
+    assert "private" not in metrics + read_page()
 
 
 def test_row_filter_follows_a_dimension(shop):
