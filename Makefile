@@ -2,6 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 INSTALL_STAMP := .venv/.installed
 DEMO_STAMP := .venv/.demo-installed
+DBT := .venv/dbt/bin/dbt
 SEQUELIZE_MODULES := tests/serving/wire/sequelize/node_modules
 
 # A test starts several server and pipeline processes, so each pytest worker gets about 3 cores.
@@ -17,7 +18,7 @@ compile: install
 	$(BIN)/python -m compileall -q -j 0 src
 	$(BIN)/python -m tests.compile_kernels
 
-test: compile $(SEQUELIZE_MODULES)
+test: compile $(SEQUELIZE_MODULES) $(DBT)
 	$(PYTEST) -ra --durations 15
 
 test-quick: compile
@@ -34,6 +35,13 @@ lint: install
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+
+# dbt's pins conflict with mypy's, so the extra `dbt` gets an environment of its own.
+$(DBT): pyproject.toml | $(BIN)/pip
+	$(PYTHON) -m venv .venv/dbt
+	$(PYTHON) -c 'import tomllib; print(*tomllib.load(open("$<", "rb"))["project"]["optional-dependencies"]["dbt"])' \
+		| xargs .venv/dbt/bin/python -m pip install --quiet
+	@touch $@
 
 # Without npm, the test of Sequelize is skipped.
 $(SEQUELIZE_MODULES): tests/serving/wire/sequelize/package.json

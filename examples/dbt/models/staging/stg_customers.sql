@@ -1,0 +1,1 @@
+select id as customer_id, upper(region) as region from {{ source('shop', 'customers') }}

@@ -1,0 +1,3 @@
+from crossfeed import __version__ as version
+
+__all__ = ["version"]

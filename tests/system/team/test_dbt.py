@@ -1,0 +1,69 @@
+"""Real dbt on the example project. dbt has an environment of its own, since its pins conflict with mypy's."""
+
+import json
+import os
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[3]
+DBT_PROGRAM = ROOT / ".venv/dbt/bin/dbt"
+REVENUE_SQL = "SELECT region, revenue FROM regional_revenue ORDER BY 1"
+EXPECTED_SQL = """
+    SELECT region, sum(amount) FROM orders JOIN customers c ON c.id = customer_id WHERE amount > {}
+    GROUP BY 1 ORDER BY 1
+"""
+
+pytestmark = [
+    pytest.mark.system,
+    pytest.mark.slow,
+    pytest.mark.skipif(not DBT_PROGRAM.exists(), reason="needs `make .venv/dbt/bin/dbt`"),
+]
+
+
+def run_dbt(shop, project_directory, *arguments):
+    environment = os.environ | {
+        "PYTHONPATH": str(ROOT / "src"),
+        "DO_NOT_TRACK": "1",
+        "DBT_SEND_ANONYMOUS_USAGE_STATS": "false",
+        "CROSSFEED_PORT": str(shop.pipeline.port),
+        "ENGINEER_PASSWORD": "x",
+    }
+    result = subprocess.run(
+        [DBT_PROGRAM, *arguments], cwd=project_directory, env=environment, capture_output=True, text=True
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+def test_project_is_built_repeated_and_edited(shop, tmp_path):
+    project = shutil.copytree(ROOT / "examples/dbt", tmp_path / "project")
+    assert "PASS=9 WARN=0 ERROR=0" in run_dbt(shop, project, "build")
+    shop.execute("UPDATE orders SET amount = 99999 WHERE id = 2")
+    with shop.connect("analyst") as analyst:
+        analyst.execute("SELECT crossfeed.wait_for('shop')")
+        old_rows, new_rows = (shop.execute(EXPECTED_SQL.format(amount)) for amount in (0, 50))
+        assert analyst.execute(REVENUE_SQL).fetchall() == old_rows
+        assert analyst.execute("SELECT region FROM best_region").fetchall() == [("AMER",)]
+
+        next_build = shop.pipeline.read_views().catalog.next_build
+        run_dbt(shop, project, "build")
+        assert shop.pipeline.read_views().catalog.next_build == next_build
+
+        model_path = project / "models/staging/stg_orders.sql"
+        model_path.write_text(model_path.read_text().replace("amount > 0", "amount > 50"))
+        with ThreadPoolExecutor(1) as executor:
+            run = executor.submit(run_dbt, shop, project, "run")
+            while not run.done():
+                assert analyst.execute(REVENUE_SQL).fetchall() in (old_rows, new_rows)
+                analyst.execute("SELECT pg_sleep(0.05)")
+            run.result()
+        assert analyst.execute(REVENUE_SQL).fetchall() == new_rows
+
+    run_dbt(shop, project, "docs", "generate")
+    nodes = json.loads((project / "target/catalog.json").read_text())["nodes"]
+    assert list(nodes["model.shop.best_region"]["columns"]) == ["region", "attainment"]
+    assert "PASS=3" in run_dbt(shop, project, "run", "--full-refresh", "--select", "fct_orders+")
