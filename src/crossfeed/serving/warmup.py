@@ -15,6 +15,11 @@ from crossfeed.serving.maintained.groups import Groups, combine_groups
 from crossfeed.serving.maintained.multisets import Multisets
 from crossfeed.serving.scan import kernel, pruning, text_search
 from crossfeed.serving.scan.deltas import compute_delta, find_slot_rows
+from crossfeed.serving.scan.distinct_summaries import (
+    count_distinct_members,
+    summarize_bitmaps,
+    summarize_words,
+)
 from crossfeed.serving.scan.pruning import BlockSelection
 from crossfeed.serving.scan.requests import Aggregate, Call
 from crossfeed.serving.scan.scan import Scan
@@ -24,6 +29,7 @@ from crossfeed.serving.store.index_builds import scan_for_keys
 from crossfeed.serving.store.packed_strings import gather_strings, pack_strings, unpack_strings
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
 from crossfeed.serving.wire.data_rows import frame_many_rows
+from crossfeed.serving.wire.word_texts import WordFormat, format_words
 
 
 def compile_store_kernels(pool: BufferPool) -> StoredTable:
@@ -65,4 +71,7 @@ def compile_serving_kernels(database: QueryDatabase) -> None:
         (0, 4), 0, vector, vector, np.empty(0, np.uint8), (True, True, True), np.empty(0, np.uint8)
     )
     frame_many_rows([numerics], b"D")
+    format_words(vector, WordFormat.NUMBER)
     kernel.add_bits(vector, vector)
+    summaries = [summarize_bitmaps(matrix, 0), summarize_words(0, vector, vector)]
+    count_distinct_members(pa.chunked_array(summaries), vector, 0)

@@ -10,6 +10,8 @@ from tests.serving.gateway import Gateway, load_view
 from tests.serving.shards import ShardedGateway
 from tests.serving.sql.dialect.reference import ReferenceDatabase, Verdict, compare_query
 
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
 QUERY_COUNT = 50
 ROWS_SQL = """
     SELECT i AS id, nullif(floor(pow(3000, hash(i, {seed}) % 9973 / 9973))::INTEGER, 7) AS customer,

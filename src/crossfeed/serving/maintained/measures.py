@@ -10,12 +10,12 @@ from crossfeed.model.deltas import get_data_name
 from crossfeed.model.types import get_arrow_type
 from crossfeed.serving.maintained.groups import Groups
 from crossfeed.serving.maintained.multisets import Multisets
+from crossfeed.serving.scan.distinct_summaries import summarize_words
 from crossfeed.serving.scan.kernel import HIGH_LIMB_EXPONENT, LOW_LIMB_EXPONENT
 from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.operators import build_limb
 from crossfeed.serving.scan.quantiles import compute_windows, finish_windows
 from crossfeed.serving.scan.requests import Aggregate, Call, Value
-from crossfeed.serving.scan.summaries import summarize_words
 from crossfeed.serving.store.words import decode_words
 
 ROW_COUNT = Aggregate("count")

@@ -30,6 +30,7 @@ MIN_LOCAL_GROUP_COUNT, MIN_GATHERED_GROUP_COUNT = 2**17, 2**15
 _MAX_CANDIDATE_COUNT = 2**17
 _FIRST_COUNT_FACTOR, _COUNT_FACTOR = 3, 16
 _MAX_ROUND_COUNT = 3
+_SUMMARY_COUNT_FACTOR = 32
 _FAILURE_SECONDS = 300
 _HINT_CACHE_BYTES = 64 << 20
 
@@ -50,6 +51,7 @@ class GroupSearch(NamedTuple):
 
     Attributes:
         hint_owner: An object of the view. All readers share the hints, which its process keeps.
+            Without one, no hint is kept.
         run_scan: Returns SQL for the result, or None to decline.
         read_columns: Returns the columns that such SQL reads, if Arrow has them.
         list_candidates: Returns the results of all shards, or None to decline.
@@ -58,7 +60,7 @@ class GroupSearch(NamedTuple):
     request: ScanRequest
     time_zone: str
     shard_count: int
-    hint_owner: SharedObject
+    hint_owner: SharedObject | None
     run_scan: Callable[[ScanRequest], str | None]
     read_columns: Callable[[str], Sequence[pa.Array] | None]
     list_candidates: Callable[[CandidateRequest], pa.Array | None]
@@ -66,25 +68,37 @@ class GroupSearch(NamedTuple):
     def run_request(self) -> str | None:
         """Return the result of `run_scan` for enough groups."""
         key = hashlib.blake2b(msgspec.msgpack.encode((self.request, self.time_zone)), digest_size=16).digest()
-        hint = call_owner(self.hint_owner, _get_hint, key)
+        hint = call_owner(self.hint_owner, _get_hint, key) if self.hint_owner else _Hint()
         if time.monotonic() < hint.retry_time:
             return self.run_scan(self.request)
         if not hint.candidates:
-            max_count = MIN_LOCAL_GROUP_COUNT if self.shard_count == 1 else MIN_GATHERED_GROUP_COUNT
             try:
-                return self.run_scan(replace(self.request, max_group_count=max_count))
+                return self.run_scan(replace(self.request, max_group_count=self._choose_max_group_count()))
             except SqlError as error:
                 if error.state != MANY_GROUPS_STATE:
                     raise
         if not (result := self._search_groups(hint.candidates)):
-            call_owner(self.hint_owner, _put_hint, key, _Hint(retry_time=time.monotonic() + _FAILURE_SECONDS))
+            self._store_hint(key, _Hint(retry_time=time.monotonic() + _FAILURE_SECONDS))
             return self.run_scan(self.request)
         sql, candidates = result
         if candidates != hint.candidates:
             max_size = hint.max_size or 3 * len(candidates)
-            new_hint = _Hint(candidates, max_size) if len(candidates) <= max_size else _Hint()
-            call_owner(self.hint_owner, _put_hint, key, new_hint)
+            self._store_hint(key, _Hint(candidates, max_size) if len(candidates) <= max_size else _Hint())
         return sql
+
+    def _store_hint(self, key: bytes, hint: _Hint) -> None:
+        if self.hint_owner:
+            call_owner(self.hint_owner, _put_hint, key, hint)
+
+    def _choose_max_group_count(self) -> int:
+        """Return how many groups cost less than a search. A summary is far larger than other aggregates."""
+        request = self.request
+        assert request.top
+        if self.shard_count == 1:
+            return MIN_LOCAL_GROUP_COUNT
+        if any(map(request.has_summary, request.aggregates)):
+            return min(_SUMMARY_COUNT_FACTOR * request.top.row_count, MIN_GATHERED_GROUP_COUNT)
+        return MIN_GATHERED_GROUP_COUNT
 
     def _search_groups(self, candidates: bytes) -> tuple[str, bytes] | None:
         """Return the result and its candidates, or None if the bounds exclude too few groups."""

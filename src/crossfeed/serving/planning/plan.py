@@ -74,7 +74,7 @@ class TopGroups(msgspec.Struct, frozen=True):
     row_count: int
 
 
-class ScanRequest(msgspec.Struct, frozen=True):
+class ScanRequest(msgspec.Struct, frozen=True, cache_hash=True):
     """`SELECT values, aggregates FROM view WHERE conditions`. A column of a value is an output of the view.
 
     Attributes:
@@ -109,7 +109,12 @@ class ScanRequest(msgspec.Struct, frozen=True):
 
     def counts_key(self, call: AggregateCall) -> bool:
         """Return whether `call` counts the distinct values of a group key, of which a group has 0 or 1."""
-        return call.is_distinct and not call.filter and call.arguments[0] in self.values
+        is_count = call.name == "count" and call.is_distinct and len(call.arguments) == 1
+        return is_count and not call.filter and call.arguments[0] in self.values
+
+    def has_summary(self, call: AggregateCall) -> bool:
+        """Return whether shards return a summary for `call`."""
+        return self.kind == "summarized groups" and call.is_summarized and not self.counts_key(call)
 
     def format_select(self, table_sql: str, format_operand: FormatValue = format_value) -> str:
         """The columns are `c0`, `c1` and so on. There is at least one."""

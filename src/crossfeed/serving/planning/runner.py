@@ -2,7 +2,7 @@
 
 import functools
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -17,7 +17,7 @@ from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier, quote_literal
 from crossfeed.serving.errors import SqlError, SqlState, limit_nesting
 from crossfeed.serving.planning import syntax
-from crossfeed.serving.planning.array_functions import MAX_ROW_COUNT
+from crossfeed.serving.planning.array_functions import MAX_ROW_COUNT, normalize_type
 from crossfeed.serving.planning.carried_values import build_carried_value, build_restored_value, is_carried
 from crossfeed.serving.planning.finishing import compile_finish, evaluate_values
 from crossfeed.serving.planning.group_search import GroupSearch
@@ -39,11 +39,13 @@ from crossfeed.serving.scan.requests import Value
 from crossfeed.serving.shortcuts import Shortcuts
 from crossfeed.serving.sql.functions import FunctionClasses
 from crossfeed.serving.store.stored_table import TableVersion
+from crossfeed.serving.store.words import MAX_WORD
 
 MAX_KEY_COUNT = 10_000
 _MAX_CONSTANT_LENGTH = 2**20
 _MAX_TABLE_BYTES = 64 * 2**20
 _MAX_CACHED_LENGTH = 50_000
+_PART_BYTES = 2**20
 
 
 PlanBuilder = Callable[[Placement, frozenset[Decision]], QueryPlan]
@@ -150,6 +152,18 @@ class PlanRunner(ABC):
         arrays = evaluate_values(outputs, batch)
         return arrays and finisher.evaluate_rows(dict(zip(finish.column_names, arrays, strict=True)))
 
+    def stream_rows(self) -> Iterator[list[pa.Array]] | None:
+        """Return the result columns in parts, if they are a scan's own. The first part is empty."""
+        if not (self._finish and (direct_result := self._direct_results.get(self._finish[1]))):
+            return None
+        finish, (rows, outputs) = self._finish[0], direct_result
+        if isinstance(rows, pa.Table) or finish.order or finish.merge or finish.condition:
+            return None
+        columns = dict(zip(finish.column_names, outputs, strict=True))
+        values = [columns[value.name] for value in finish.outputs if isinstance(value, InputColumn)]
+        names = [value.name for value in values if isinstance(value, InputColumn)]
+        return _read_window(rows, names, finish.window) if len(names) == len(finish.outputs) else None
+
     def register_tables(self) -> None:
         while self._unregistered_tables:
             name, rows = self._unregistered_tables.popitem()
@@ -182,7 +196,7 @@ class PlanRunner(ABC):
     def _search_groups(
         self, request: ScanRequest, version: TableVersion, time_zone: str, shard_count: int
     ) -> str | None:
-        if not (version.results and self.shortcuts.searches_top_groups):
+        if not self.shortcuts.searches_top_groups:
             return self._run_scan(request)
         functions = (self._run_scan, self._read_columns, self._list_candidates)
         return GroupSearch(request, time_zone, shard_count, version.results, *functions).run_request()
@@ -191,6 +205,8 @@ class PlanRunner(ABC):
         if scan_sql not in self._direct_results:
             return None
         rows, outputs = self._direct_results[scan_sql]
+        if not isinstance(rows, pa.Table):
+            return None
         return evaluate_values(outputs, combine_batches(rows.to_batches(), rows.schema))
 
     def _reduce_tables(self, request: JoinRequest) -> None:
@@ -310,6 +326,20 @@ def _read_small_result(rows: Any, limit: int | None) -> pa.RecordBatch | None:
         if row_count == limit:
             break
     return combine_batches(batches, rows.schema)
+
+
+def _read_window(rows: Any, names: Sequence[str], window: slice) -> Iterator[list[pa.Array]]:
+    yield [normalize_type(pa.array([], rows.schema.field(name).type)) for name in names]
+    start, stop = window.start, MAX_WORD if window.stop is None else window.stop
+    for batch in rows.read_batches() if start < stop else ():
+        end = min(stop, batch.num_rows)
+        part_row_count = max(batch.num_rows * _PART_BYTES // (batch.nbytes + 1), 1)
+        for first in range(start, end, part_row_count):
+            part = batch[first : min(first + part_row_count, end)]
+            yield [normalize_type(part.column(name)) for name in names]
+        start, stop = max(start - batch.num_rows, 0), stop - batch.num_rows
+        if stop <= 0:
+            return
 
 
 def combine_batches(batches: Sequence[pa.RecordBatch], schema: pa.Schema) -> pa.RecordBatch:

@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 from crossfeed.columnar.arrays import build_array, normalize_key
 from crossfeed.model.deltas import get_data_name
 from crossfeed.model.types import get_carried_type
+from crossfeed.serving.scan.distinct_summaries import summarize_bitmaps, summarize_words
 from crossfeed.serving.scan.group_states import GroupStates
 from crossfeed.serving.scan.kernel import Opcode
 from crossfeed.serving.scan.key_ranges import compute_in_ranges
@@ -26,13 +27,15 @@ from crossfeed.serving.scan.operands import (
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.quantiles import Quantiles
 from crossfeed.serving.scan.requests import Aggregate, Value
+from crossfeed.serving.scan.rows import estimate_row_count
 from crossfeed.serving.scan.sorted_values import count_distinct_words, list_distinct_words
-from crossfeed.serving.scan.summaries import summarize_bitmaps, summarize_words
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, encode_words
 
 _LARGE_STATE_COUNT = 2**23
 _LIMB_BITS = 31
 _MAX_BITMAP_BITS_PER_ROW = 64  # With more, sorting is faster.
+_SMALL_BIT_COUNT = 2**25
+_MAX_RENUMBERED_GROUP_COUNT = 2**24
 
 ResultReader = Callable[[], pa.Array]
 """Returns an aggregate's value for each group, once the states are computed."""
@@ -56,7 +59,7 @@ def compute_groups(
 
     def compute_part(part: ScanPlan, operands: list[Operand]) -> pa.Table:
         states = GroupStates(part, combine_operands(operands))
-        readers = _add_aggregates(states, keys, aggregates)
+        readers = _add_aggregates(states, aggregates)
         states.compute_states(has_keys=bool(keys))
         arrays = [*split_combined(states.numbers, operands), *(read_result() for read_result in readers)]
         return filter_groups(pa.table(arrays, [get_data_name(index) for index in range(len(arrays))]))
@@ -70,9 +73,7 @@ def compute_groups(
         return compute_in_ranges(plan, key_operands, 8 * (2 + len(aggregates)), compute_part)
 
 
-def _add_aggregates(
-    states: GroupStates, keys: Sequence[Value], aggregates: Sequence[Aggregate]
-) -> list[ResultReader]:
+def _add_aggregates(states: GroupStates, aggregates: Sequence[Aggregate]) -> list[ResultReader]:
     plan, decode_once = states.plan, functools.cache(decode_operand)
     quantiles: dict[Operand, Quantiles] = {}
 
@@ -80,12 +81,11 @@ def _add_aggregates(
         function, argument = aggregate.function, aggregate.argument
         coded = states.group if argument is None else plan.compiler.compile_value(argument)
         if function in ("min", "max"):
-            states.add_maximum(operand := decode_once(coded), sign := 1 if function == "max" else -1)
-            return lambda: operand.decode_values((states.get_maxima(operand, sign) ^ NULL_WORD) * sign)
+            return _add_extremum(states, decode_once(coded), 1 if function == "max" else -1)
         if function == "count_distinct" and aggregate.is_summarized:  # Codes differ between shards.
             return _add_distinct_summary(states, _check_equality(decode_once(coded)))
         if function == "count_distinct":
-            return _add_distinct_count(states, _check_equality(coded), argument in keys)
+            return _add_distinct_count(states, _check_equality(coded))
         if function == "count":
             # A sum of the same values counts them too.
             counted = decode_once(coded) if Aggregate("sum", argument) in aggregates else coded
@@ -102,6 +102,14 @@ def _add_aggregates(
     return list(map(add_aggregate, aggregates))
 
 
+def _add_extremum(states: GroupStates, operand: Operand, sign: int) -> ResultReader:
+    if operand.minimum == operand.maximum:
+        states.add_count(operand)
+        return lambda: operand.decode_values(np.where(states.get_counts(operand), operand.minimum, NULL_WORD))
+    states.add_maximum(operand, sign)
+    return lambda: operand.decode_values((states.get_maxima(operand, sign) ^ NULL_WORD) * sign)
+
+
 def _check_equality(operand: Operand) -> Operand:
     """Return `operand`, if distinct words of it are distinct values."""
     if operand.sql_type in ("FLOAT", "DOUBLE"):
@@ -113,46 +121,68 @@ def _check_equality(operand: Operand) -> Operand:
     return operand
 
 
-def _add_bitmaps(states: GroupStates, operand: Operand, null_word: int) -> Callable[[], np.ndarray] | None:
-    """Return a function for a row of bits per group, unless sorting is better. Bit 0 is for `null_word`."""
-    plan, stride = states.plan, (operand.maximum - null_word) // 64 * 64 + 64
-    bit_count = (states.group.maximum + 1) * stride
-    max_bit_count = min(_MAX_BITMAP_BITS_PER_ROW * plan.max_row_count, 8 * plan.context.max_state_bytes)
-    states.needs_order = True
-    if bit_count > max_bit_count:
-        states.add_count(operand)
-        return None
-    inputs, parameters = (states.group, operand), (stride, null_word)
-    bitmap = states.add_bitmap(Operand(Opcode.COMBINE, inputs, parameters, maximum=bit_count - 1))
+def _add_bitmaps(states: GroupStates, operand: Operand, null_word: int) -> Callable[[], np.ndarray | None]:
+    """Return a function for a row of bits per group, or None if sorting is better. Bit 0 is for `null_word`.
 
-    def read_bitmaps() -> np.ndarray:
-        bitmaps = bitmap.reshape(-1, stride // 64)
-        bitmaps = bitmaps if len(bitmaps) == len(states.numbers) else bitmaps[states.numbers]
+    If few of the possible groups occur, a second pass sets the bits of only those.
+    """
+    plan, stride = states.plan, (operand.maximum - null_word) // 64 * 64 + 64
+    count_rows = functools.cache(lambda: estimate_row_count(plan))
+
+    def is_affordable(group_count: int) -> bool:
+        bit_count = group_count * stride
+        if bit_count > min(_MAX_BITMAP_BITS_PER_ROW * plan.max_row_count, 8 * plan.context.max_state_bytes):
+            return False
+        return bit_count <= _SMALL_BIT_COUNT or bit_count <= _MAX_BITMAP_BITS_PER_ROW * count_rows()
+
+    def add_bitmap(target: GroupStates) -> np.ndarray:
+        inputs, bit_count = (target.group, operand), (target.group.maximum + 1) * stride
+        bit_index = Operand(Opcode.COMBINE, inputs, (stride, null_word), maximum=bit_count - 1)
+        return target.add_bitmap(bit_index).reshape(-1, stride // 64)
+
+    states.needs_order, domain_size = True, states.group.maximum + 1
+    is_sparse = domain_size * stride > _SMALL_BIT_COUNT and 4 * plan.max_group_count < domain_size
+    if (
+        first_bitmaps := add_bitmap(states) if not is_sparse and is_affordable(domain_size) else None
+    ) is None:
+        states.add_count(operand)
+
+    def read_bitmaps() -> np.ndarray | None:
+        numbers = states.numbers
+        if first_bitmaps is not None:
+            bitmaps = first_bitmaps if len(first_bitmaps) == len(numbers) else first_bitmaps[numbers]
+        elif len(numbers) and domain_size <= _MAX_RENUMBERED_GROUP_COUNT and is_affordable(len(numbers)):
+            (table := np.zeros(domain_size, np.uint32))[numbers] = np.arange(1, len(numbers) + 1)
+            bounds = (0, len(numbers) - 1, False)
+            index = Operand(Opcode.GATHER, (states.group,), (0, 0), "BIGINT", *bounds, table=(table, -1))
+            bitmaps = add_bitmap(renumbered := GroupStates(plan, index))
+            renumbered.compute_states(has_keys=True)
+        else:
+            return None
         bitmaps[:, 0] &= ~np.uint64(1)
         return bitmaps
 
     return read_bitmaps
 
 
-def _add_distinct_count(states: GroupStates, operand: Operand, is_key: bool) -> ResultReader:
-    if is_key:
-        states.add_count(operand)
-        return lambda: pa.array(np.minimum(states.get_counts(operand), 1))
-    if read_bitmaps := _add_bitmaps(states, operand, operand.minimum - 1):
-        return lambda: pa.array(np.bitwise_count(read_bitmaps()).sum(axis=1, dtype=np.int64))
-    return lambda: pa.array(count_distinct_words(states, operand))
+def _add_distinct_count(states: GroupStates, operand: Operand) -> ResultReader:
+    read_bitmaps = _add_bitmaps(states, operand, operand.minimum - 1)
+
+    def read_counts() -> pa.Array:
+        if (bitmaps := read_bitmaps()) is None:
+            return pa.array(count_distinct_words(states, operand))
+        return pa.array(np.bitwise_count(bitmaps).sum(axis=1, dtype=np.int64))
+
+    return read_counts
 
 
 def _add_distinct_summary(states: GroupStates, operand: Operand) -> ResultReader:
-    first_high_part = (operand.minimum - 1) >> 6
-    read_bitmaps = _add_bitmaps(states, operand, first_high_part << 6)
+    first_number = (operand.minimum - 1) >> 6
+    read_bitmaps = _add_bitmaps(states, operand, first_number << 6)
 
     def read_summaries() -> pa.Array:
-        if read_bitmaps:
-            bitmaps = read_bitmaps().view(np.int64)
-            cells = np.flatnonzero(bitmaps != 0)
-            groups, offsets = np.divmod(cells, bitmaps.shape[1])
-            return summarize_bitmaps(len(bitmaps), groups, offsets + first_high_part, bitmaps.take(cells))
+        if (bitmaps := read_bitmaps()) is not None:
+            return summarize_bitmaps(bitmaps, first_number)
         groups, words, _ = list_distinct_words(states, operand)
         return summarize_words(len(states.numbers), groups, words)
 

@@ -10,7 +10,6 @@ from crossfeed.serving.scan.kernel import HASH_BIT_COUNT, Opcode, build_word_set
 from crossfeed.serving.scan.operands import (
     Operand,
     UnsupportedError,
-    build_constant,
     build_gather,
     decode_operand,
     shift_operand,
@@ -38,10 +37,9 @@ def build_positive_part(value: Value, sql_type: str) -> Call:
 def apply_kernel_operator(call: Call, operands: Sequence[Operand]) -> Operand:
     """`call` has one of `KERNEL_OPERATORS`. Raises UnsupportedError."""
     if call.operator == "HASH":
-        state = build_constant(0)
-        for operand in operands:
-            inputs = (state, _build_hash_input(operand))
-            state = Operand(Opcode.HASH, inputs, (0, 0), "BIGINT", 0, 2**HASH_BIT_COUNT - 1, False)
+        state, *others = map(_build_hash_input, operands)
+        for operand in others or [state]:
+            state = Operand(Opcode.HASH, (state, operand), (0, 0), "BIGINT", 0, 2**HASH_BIT_COUNT - 1, False)
         dropped_bit_count = HASH_BIT_COUNT - int(call.texts[0])
         return shift_operand(state, dropped_bit_count) if dropped_bit_count else state
     operand = decode_operand(operands[0])

@@ -106,7 +106,8 @@ class GroupStates:
 
         # Successive rows use different sets of states, so that an update need not wait for the previous one.
         set_counts = (count for size, count in _STATE_SET_COUNTS.items() if byte_count <= size)
-        set_count = max(set_counts, default=1) if 4 * byte_count <= plan.max_row_count else 1
+        has_one_group = not (has_keys or self._bins)
+        set_count = 1 if has_one_group or 4 * byte_count > plan.max_row_count else max(set_counts, default=1)
 
         def run_tasks(tasks: Iterator[Task]) -> np.ndarray:
             workspace = Workspace(allocate_aligned(set_count * state_count, width))
@@ -115,7 +116,8 @@ class GroupStates:
             return workspace.states.reshape(set_count, state_count, -1)
 
         max_thread_count = min(plan.max_row_count, plan.context.max_state_bytes) // byte_count
-        tasks = self._list_tasks(Opcode.INDEX_GROUPS, (state_count, set_count - 1))
+        grouping = Opcode.ONE_GROUP if has_one_group else Opcode.INDEX_GROUPS
+        tasks = self._list_tasks(grouping, (state_count, set_count - 1))
         results = plan.share_tasks(tasks, run_tasks, min(max_thread_count, len(tasks) // 2))
         states, *others = (state_set[1:] for state_sets in results for state_set in state_sets)
         for other in others:
@@ -178,7 +180,7 @@ class GroupStates:
         def add_aggregates(program: Program) -> None:
             if grouping == Opcode.HASH_GROUPS:
                 program.add_instruction(Opcode.COMPACT)
-            program.add_instruction(grouping, [self.group], parameters)
+            program.add_instruction(grouping, [self.group] * (grouping != Opcode.ONE_GROUP), parameters)
             for offset in range(0, len(terms), _TERMS_PER_INSTRUCTION):
                 inputs = terms[offset : offset + _TERMS_PER_INSTRUCTION]
                 program.add_instruction(Opcode.ACCUMULATE, inputs, (offset, len(inputs)))

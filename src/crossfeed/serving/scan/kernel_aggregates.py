@@ -145,6 +145,12 @@ def build_cast(value: Value, sql_type: str) -> Call:
     )
 
 
+def count_key(column_index: int) -> Call:
+    """Return how many distinct values a group has of its own key."""
+    zero, one = (Call(f"CAST({text} AS BIGINT)", sql_type="BIGINT", texts=(text,)) for text in "01")
+    return build_choice(Call("({0} IS NULL)", (build_result_column(column_index),), "IS NULL"), zero, one)
+
+
 def parse_quantile(call: AggregateCall) -> Aggregate:
     """Return the function and the fraction of a call with two arguments. Raises UnsupportedError."""
     if match := _FRACTION.fullmatch(format_value(call.arguments[1])):

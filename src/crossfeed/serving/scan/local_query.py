@@ -1,17 +1,19 @@
 """One query of the rows that this process holds. The kernel computes what it can, and DuckDB the rest."""
 
+import itertools
 from collections.abc import Callable, Hashable, Mapping
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 from typing import NamedTuple, Self
 
 import duckdb
 import msgspec
 import pyarrow as pa
 
+from crossfeed.model.deltas import get_data_name
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.stored_view import StoredView
-from crossfeed.model.types import get_carried_type
+from crossfeed.model.types import get_arrow_type, get_carried_type
 from crossfeed.serving.errors import SqlError, translate_query_errors
 from crossfeed.serving.maintained.repeats import RepeatedScan
 from crossfeed.serving.maintained.results import MaintainedScan
@@ -27,7 +29,12 @@ from crossfeed.serving.planning.runner import PlanRunner
 from crossfeed.serving.scan.candidates import list_candidates
 from crossfeed.serving.scan.group_hashes import build_hash_test
 from crossfeed.serving.scan.joins import JoinReducer
-from crossfeed.serving.scan.kernel_aggregates import AggregateLowering, build_cast, build_result_column
+from crossfeed.serving.scan.kernel_aggregates import (
+    AggregateLowering,
+    build_cast,
+    build_result_column,
+    count_key,
+)
 from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.plan import ScanContext
 from crossfeed.serving.scan.requests import Aggregate, Call, TopRows, Value
@@ -42,6 +49,7 @@ NOT_SUMMARIZED_STATE = "CF100"
 _MIN_COMPILED_ROW_COUNT = 50_000
 # DuckDB assumes that any filter keeps a fifth of the rows, and may then hash the larger side of a join.
 _FILTER_FACTOR = 5
+_MAX_UNRESTRICTED_ROW_COUNT = 1000  # Sorting so many takes less time than finding the first ones.
 _REPEAT_BYTES = 16 << 10  # Of a cached scan, besides its groups.
 
 
@@ -146,7 +154,12 @@ class LocalQuery(PlanRunner):
         keys = [scan.binder.bind_value(lowering.remove_guards(value)) for value in request.values]
         try:
             outputs = [_restore_type(index, scan.get_compiled_type(key)) for index, key in enumerate(keys)]
-            outputs += map(lowering.lower_call, request.aggregates)
+            outputs += (
+                count_key(request.values.index(call.arguments[0]))
+                if request.counts_key(call)
+                else lowering.lower_call(call)
+                for call in request.aggregates
+            )
         except UnsupportedError:
             return None
         max_count = request.max_group_count
@@ -216,9 +229,30 @@ class LocalQuery(PlanRunner):
             self._direct_results[sql] = (groups, lowered.outputs)
         return sql
 
+    def _register_no_rows(self, request: ScanRequest, scan: ViewScan) -> str | None:
+        """Most shards have no row for a lookup, and need not compile its columns."""
+        types = [scan.binder.get_type(value) for value in request.values if isinstance(value, InputColumn)]
+        if not 0 < len(types) == len(request.values):
+            return None
+        outputs = list(itertools.starmap(_restore_type, enumerate(types)))
+        rows = _build_empty_table(tuple(types))
+        select_list = ", ".join(f"{format_value(value)} AS c{index}" for index, value in enumerate(outputs))
+        sql = f"SELECT {select_list} FROM {self._register_table(rows)} scanned"
+        self._direct_results[sql] = (rows, outputs)
+        return sql
+
     def _read_rows(self, request: ScanRequest, scan: ViewScan) -> str:
         """`request` has only the conditions that `scan` does not apply."""
         indexes: dict[Value, int] = {}
+        is_counted = scan.is_counted_exactly and scan.is_complete and request.table_number is None
+        row_count = scan.row_count if is_counted else scan.max_row_count
+        if (
+            is_counted
+            and not row_count
+            and request.kind == "rows"
+            and (sql := self._register_no_rows(request, scan))
+        ):
+            return sql
         compiles_calls = request.limit is None and scan.max_row_count >= _MIN_COMPILED_ROW_COUNT
 
         def add_column(value: Value) -> int:
@@ -242,7 +276,7 @@ class LocalQuery(PlanRunner):
 
         request.format_select("", format_operand)  # This collects the stream's columns.
         top = None
-        if request.order and request.limit is not None:
+        if request.order and request.limit is not None and row_count > _MAX_UNRESTRICTED_ROW_COUNT:
             first = request.order[0]
             top = TopRows(
                 scan.binder.bind_value(first.value), first.is_descending, first.has_nulls_first, request.limit
@@ -261,3 +295,9 @@ class LocalQuery(PlanRunner):
 def _restore_type(index: int, sql_type: str) -> Value:
     column = build_result_column(index)
     return column if get_carried_type(sql_type) == sql_type else build_cast(column, sql_type)
+
+
+@lru_cache(256)
+def _build_empty_table(sql_types: tuple[str, ...]) -> pa.Table:
+    fields = [(get_data_name(index), get_arrow_type(name)) for index, name in enumerate(sql_types)]
+    return pa.schema(fields).empty_table()

@@ -62,7 +62,8 @@ def apply_operator(
                 Opcode.IN_RANGE, (value,), (1, 0) if operator == "isinf" else (-MAX_WORD, MAX_WORD)
             )
         case "signbit", [value] if value.sql_type in ("DOUBLE", "FLOAT"):
-            return Operand(Opcode.IN_RANGE, (value,), (-MAX_WORD, -1))
+            bounds = (0, int(value.minimum < 0))
+            return Operand(Opcode.IN_RANGE, (value,), (-MAX_WORD, -1), "BOOLEAN", *bounds, value.is_nullable)
         case "epoch_us", [value] if value.sql_type.startswith("TIMESTAMP") and _is_finite(value):
             return replace(value, sql_type=sql_type)
         case "SUMMAND", [value] if sql_type == "DOUBLE" and _get_magnitude(value) <= _MAX_SUMMAND:

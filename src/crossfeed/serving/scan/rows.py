@@ -34,7 +34,7 @@ _MAX_SHARED_DICTIONARY_LENGTH = 4096
 _MIN_PARALLEL_ROW_COUNT = 2**20
 _MAX_READ_AHEAD = 4
 _PART_BATCH_COUNT = 3
-_SAMPLE_BLOCK_COUNT = 48
+SAMPLE_BLOCK_COUNT = 128
 
 
 class RowStream:
@@ -185,7 +185,7 @@ def read_fact_values(fact: FactVersion, column_index: int, addresses: Indexes) -
 
 def estimate_row_count(plan: ScanPlan) -> int:
     """Count the rows that pass the kernel's filters in evenly spaced blocks."""
-    (sample, stride), workspace = plan.sample_blocks(_SAMPLE_BLOCK_COUNT), Workspace()
+    (sample, stride), workspace = plan.sample_blocks(SAMPLE_BLOCK_COUNT), Workspace()
     for task in sample.list_emitting_tasks([]):
         next(task.run_blocks(workspace), None)
     return int(workspace.counters[Counter.OUTPUT_ROW_COUNT]) * stride + stride // 2

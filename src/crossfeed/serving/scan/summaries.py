@@ -1,10 +1,8 @@
-"""What a shard returns for a distinct count or a quantile, and how the gateway merges it.
+"""What a shard returns for a quantile, and how the gateway merges it. See also `distinct_summaries`.
 
 A *summary* is a group's sequence of words, as one binary value.
 
-For a distinct count it is a sparse bitmap: pairs of `word >> 6` and the bits of the words that share it.
-
-For a quantile it is the number of values, the rank of the first one returned, and a *window* of the ascending
+It is the number of values, the rank of the first one returned, and a *window* of the ascending
 values around the shard's own quantile. A value of the merged windows has a known rank among all values if no
 window that omits smaller ones starts after it, and none that omits greater ones ends before it. The merge
 checks that. It holds but for one time in a billion if the rows are spread over the shards at random.
@@ -14,40 +12,12 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, build_array, get_offsets_and_data
-from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.ranks import compute_ranks, finish_quantile
 from crossfeed.serving.scan.requests import Aggregate
 from crossfeed.serving.store.words import NULL_WORD, Words, decode_words
 
 _WINDOW_HEADER_LENGTH = 2
-
-
-def summarize_bitmaps(group_count: int, groups: Indexes, high_parts: Words, bits: Words) -> pa.Array:
-    """`groups` ascend."""
-    return _pack_words(
-        np.stack([high_parts, bits], axis=1).ravel(), 2 * np.bincount(groups, minlength=group_count)
-    )
-
-
-def summarize_words(group_count: int, groups: Indexes, words: Words) -> pa.Array:
-    """`groups` ascend, and so do the distinct `words` of each."""
-    is_first = np.ones(len(words), np.bool_)
-    is_first[1:] = (groups[1:] != groups[:-1]) | (words[1:] >> 6 != words[:-1] >> 6)
-    starts = np.flatnonzero(is_first)
-    bits = np.bitwise_or.reduceat(1 << (words & 63), starts)
-    return summarize_bitmaps(group_count, groups[starts], words[starts] >> 6, bits)
-
-
-def count_distinct_bits(summaries: pa.Array, groups: Indexes, group_count: int) -> pa.Array:
-    """Return each group's result. `groups` has the group of each of `summaries`."""
-    words, offsets = _unpack_words(summaries)
-    groups = np.repeat(groups, np.diff(offsets) // 2)
-    cells, cell_count = assign_group_ids_by_hash([pa.array(groups), pa.array(words[::2])])
-    bits, cell_groups = np.zeros(cell_count, np.uint64), np.empty(cell_count, np.int64)
-    np.bitwise_or.at(bits, cells, words[1::2].view(np.uint64))
-    cell_groups[cells] = groups
-    return pa.array(np.bincount(cell_groups, np.bitwise_count(bits), group_count).astype(np.int64))
 
 
 def compute_window(aggregate: Aggregate, counts: Indexes) -> np.ndarray:
@@ -68,7 +38,10 @@ def summarize_windows(counts: Indexes, window: np.ndarray, words: Words) -> pa.A
 def merge_windows(
     summaries: pa.Array, groups: Indexes, group_count: int, aggregate: Aggregate, arrow_type: pa.DataType
 ) -> pa.Array:
-    """Like `count_distinct_bits`. Raises UnsupportedError if the windows do not determine a quantile."""
+    """Return each group's result. `groups` has the group of each of `summaries`.
+
+    Raises UnsupportedError if the windows do not determine a quantile.
+    """
 
     def add_by_group(terms: Indexes) -> Indexes:
         return np.bincount(groups, terms, group_count).astype(np.int64)

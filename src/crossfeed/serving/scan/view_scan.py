@@ -7,7 +7,7 @@ from crossfeed.serving.scan.evaluation import Evaluator
 from crossfeed.serving.scan.lowering import can_split_range, split_range
 from crossfeed.serving.scan.plan import ScanContext
 from crossfeed.serving.scan.requests import Call, Value
-from crossfeed.serving.scan.rows import estimate_row_count
+from crossfeed.serving.scan.rows import SAMPLE_BLOCK_COUNT, estimate_row_count
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.scan.values import ViewBinder
 from crossfeed.serving.store.stored_table import TableVersion
@@ -33,8 +33,12 @@ class ViewScan(Scan):
 
     @cached_property
     def row_count(self) -> int:
-        """An estimate, which may ignore `residuals`."""
+        """It may ignore `residuals`. It is an estimate, unless `is_counted_exactly`."""
         return estimate_row_count(self.plan)
+
+    @property
+    def is_counted_exactly(self) -> bool:
+        return len(self.plan.passes) == 1 and len(self.plan.passes[0].selection.blocks) < SAMPLE_BLOCK_COUNT
 
     def get_type(self, value: Value) -> str:
         return self.plan.evaluator.get_type(self.binder.bind_value(value))

@@ -1,11 +1,12 @@
 """A gateway's connections to the query nodes: scatter, retry on a replica, and leases on snapshots."""
 
 import asyncio
+import hashlib
 import itertools
 import random
 import time
 from collections import Counter
-from collections.abc import Collection, Hashable
+from collections.abc import Collection, Hashable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -34,6 +35,7 @@ _RENEWAL_INTERVAL = 1.0
 _RENEWAL_TIMEOUT = 1.0
 _RECONNECT_DELAY = 0.2
 _RETRY_DELAY = 0.05
+_MAX_EXCESS_RUNNING_COUNT = 6
 _MAX_DISCONNECTION_COUNT = 2
 """Of one shard's nodes while they run one fragment, which may be what ends them."""
 UNAVAILABLE_TIMEOUT = 10.0
@@ -54,6 +56,23 @@ class _Node:
     @property
     def is_connected(self) -> bool:
         return self.connection is not None and not self.connection.closed.is_set()
+
+
+def order_replicas(nodes: Sequence[_Node], affinity: int | None) -> list[_Node]:
+    """Return the least busy first, or with `affinity` its own order of those that are not much busier.
+
+    That order is by a hash of each address, so a replica that joins or leaves moves only its own share.
+    """
+    if affinity is None or len(nodes) < 2:
+        return sorted(nodes, key=lambda node: (node.running_count, random.random()))
+    max_count = min(node.running_count for node in nodes) + _MAX_EXCESS_RUNNING_COUNT
+    return sorted(
+        nodes,
+        key=lambda node: (
+            max(node.running_count, max_count),
+            hashlib.blake2b(f"{affinity} {node.entry.address}".encode()).digest(),
+        ),
+    )
 
 
 @dataclass
@@ -129,8 +148,12 @@ class QueryNodeClient:
             return None
         return min(self._replicas.keys() - reachable, default=None)
 
-    async def gather_rows(self, request: RunFragment, spool: Spool, needs_one_shard: bool = False) -> None:
+    async def gather_rows(
+        self, request: RunFragment, spool: Spool, needs_one_shard: bool = False, affinity: int | None = None
+    ) -> None:
         """Fill `spool` with the result of `request` on one replica of every shard.
+
+        All gateways prefer the same replica for one `affinity`, so that only that maintains its results.
 
         While the shard count is being changed, all the shards of either count will do, unless
         `needs_one_shard`.
@@ -151,12 +174,8 @@ class QueryNodeClient:
                 try:
                     async with asyncio.TaskGroup() as tasks:
                         for shard in pending:
-                            shard_request = replace(request, shard=shard)
-                            tasks.create_task(
-                                self._run_on_shard(
-                                    shard_request, spool, results, lost_shards, disconnection_counts
-                                )
-                            )
+                            arguments = (affinity, spool, results, lost_shards, disconnection_counts)
+                            tasks.create_task(self._run_on_shard(replace(request, shard=shard), *arguments))
                 except ExceptionGroup as errors:
                     raise errors.exceptions[0] from None
                 if all(shard in results for shard in shards):
@@ -189,15 +208,15 @@ class QueryNodeClient:
     async def _run_on_shard(
         self,
         request: RunFragment,
+        affinity: int | None,
         spool: Spool,
         results: dict[QueryShard, list[ChunkLocation]],
         lost_shards: set[QueryShard],
         disconnection_counts: Counter[QueryShard],
     ) -> None:
-        """Try each replica once, the least busy first, and add the outcome to `results` or `lost_shards`."""
-        nodes = self._list_connected(request.shard)
+        """Try each replica once, and add the outcome to `results` or `lost_shards`."""
         outcomes = set()
-        for node in sorted(nodes, key=lambda node: (node.running_count, random.random())):
+        for node in order_replicas(self._list_connected(request.shard), affinity):
             attempt, was_connected = _Attempt(spool), node.is_connected
             outcome = await self._run_on_node(node, request, attempt)
             if outcome == "complete":

@@ -20,6 +20,7 @@ from crossfeed.serving.planning.plan import QueryPlan
 from crossfeed.serving.planning.runner import StepDeclinedError
 from crossfeed.serving.scan.evaluation import CursorPool
 from crossfeed.serving.sharding.fragments import DECLINED_STATE, decode_plan, list_queries
+from crossfeed.serving.sharding.spool import encode_chunk
 from crossfeed.serving.sql.access import check_query
 from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.sql.templates.fallback_runner import FALLBACK_FUNCTION
@@ -28,11 +29,10 @@ from crossfeed.serving.store.instance import QUERY_NICENESS
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.watchdog import watch_queries
 from crossfeed.serving.wire.chunks import VECTOR_ROW_COUNT, read_chunk
-from crossfeed.storage.encoding import compress_table
 
 # Each waiting fragment has a thread, so that the admission queue decides their order.
 _MAX_THREAD_COUNT = 1024
-_CHECKED_SHAPE_BYTES = 16 * 2**20
+_CHECKED_SHAPE_BYTES, _PLAN_CACHE_BYTES = 16 * 2**20, 32 * 2**20
 _STRING = r"'(?:[^']++|''|(?!))*+'"
 _QUOTED_TEXT = re.compile(rf'{_STRING}|"[^"]*+"')
 _SPECIAL_SYNTAX = re.compile(r"--|/\*|\$|\w'|'\s+'")
@@ -54,6 +54,7 @@ class FragmentServer:
         # A calling thread does half of a scan's work. At full priority they starve a gateway on this machine.
         self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "fragment", os.nice, (QUERY_NICENESS,))
         self._checked_shapes: SizedCache[bool] = SizedCache(_CHECKED_SHAPE_BYTES)
+        self._plans: SizedCache[QueryPlan] = SizedCache(_PLAN_CACHE_BYTES)
         self._loop = asyncio.get_running_loop()
         self._running: set[Cancellation] = set()
 
@@ -92,8 +93,7 @@ class FragmentServer:
             ):
                 if FALLBACK_FUNCTION.encode() in request.plan:
                     self._database.fallback_runner.attach_cancellation(cursor, cancellation)
-                with limit_nesting():
-                    self._check_plan(cursor, plan := decode_plan(request.plan), request.view_name)
+                plan = self._load_plan(cursor, request)
                 query.returns_summaries = request.returns_summaries
                 query.shard_count = request.shard.shard_count
                 sql = query.run_steps(plan)
@@ -108,6 +108,14 @@ class FragmentServer:
             if error.state == SqlState.CANNOT_CONNECT_NOW:  # A replica may be able to answer.
                 return FragmentDone("unavailable")
             return FragmentDone("failed", error=(str(error.state), error.message, error.hint))
+
+    def _load_plan(self, cursor: duckdb.DuckDBPyConnection, request: RunFragment) -> QueryPlan:
+        """A repeat gets the same objects, whose hashes are cached."""
+        if (plan := self._plans.get(key := (request.plan, request.view_name))) is None:
+            with limit_nesting():
+                self._check_plan(cursor, plan := decode_plan(request.plan), request.view_name)
+            self._plans.put(key, plan, 4 * len(request.plan))
+        return plan
 
     def _check_plan(self, cursor: duckdb.DuckDBPyConnection, plan: QueryPlan, view_name: str) -> None:
         for sql in list_queries(plan):
@@ -142,4 +150,4 @@ def _remove_literals(sql: str) -> str:
 
 def _encode_rows(request: RunFragment, columns: list[pa.Array]) -> FragmentRows:
     table = pa.table(columns, [get_data_name(index) for index in range(len(columns))])
-    return FragmentRows(request.attempt_id, compress_table(table), table.nbytes)
+    return FragmentRows(request.attempt_id, encode_chunk(table), table.nbytes)

@@ -5,8 +5,9 @@ for an earlier record. So a value that several others share is sent once. The la
 """
 
 import re
+import zlib
 from collections.abc import Iterator, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import astuple, replace
@@ -49,6 +50,18 @@ _SQL_TYPE = re.compile(r"[A-Z ]*(\(\d+,\d+\))?(\[\])?")
 # Values such as -0.0 and 0.0, or 1 month and 30 days, are equal, yet an expression can tell them apart.
 _TYPES_WITH_EQUAL_VARIANTS = ("FLOAT", "DOUBLE", "INTERVAL")
 _ZERO = Call("0", sql_type="INTEGER", texts=("0",))
+
+
+class Fragment(NamedTuple):
+    """`data` is the encoded `plan`, and `affinity` the result of `compute_affinity`."""
+
+    plan: QueryPlan
+    data: bytes
+    affinity: int | None
+
+    @staticmethod
+    def from_plan(plan: QueryPlan) -> "Fragment":
+        return Fragment(plan, encode_plan(plan), compute_affinity(plan))
 
 
 def encode_plan(plan: QueryPlan) -> bytes:
@@ -110,6 +123,17 @@ def list_queries(plan: QueryPlan) -> Iterator[str]:
         yield replace_placeholders(sql, dict.fromkeys(list_placeholders(sql), "(SELECT 1)"))
 
 
+def compute_affinity(plan: QueryPlan) -> int | None:
+    """Return a number that is equal for the plans that can use the same maintained results or rollups."""
+    scans = (item.scan if isinstance(item, CandidateRequest) else item for _, item, _ in plan.steps)
+    shapes = [
+        (scan.view_name, scan.values, scan.aggregates)
+        for scan in scans
+        if isinstance(scan, ScanRequest) and scan.kind != "rows"
+    ]
+    return zlib.crc32(msgspec.msgpack.encode(shapes)) if shapes else None
+
+
 def build_scan_fragment(request: ScanRequest, types: Sequence[str]) -> QueryPlan:
     """Return the plan for a shard's part of `request`, whose columns have `types`, as flat Arrow columns.
 
@@ -131,8 +155,9 @@ def build_scan_fragment(request: ScanRequest, types: Sequence[str]) -> QueryPlan
     outputs: list[Value] = []
     for index, (column, sql_type) in enumerate(zip(columns[len(variant_keys) :], types, strict=True)):
         call = request.get_aggregate(index) if request.aggregates else None
-        is_summary = call and call.is_summarized and request.kind == "summarized groups"
-        outputs.append(column if is_summary else _build_carried_value(column, sql_type))
+        outputs.append(
+            column if call and request.has_summary(call) else _build_carried_value(column, sql_type)
+        )
     condition = None
     if request.kind == "partial groups" and not request.values:  # The only group may be empty.
         columns = list(map(build_result_column, range(len(request.aggregates) + 1)))

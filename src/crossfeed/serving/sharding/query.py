@@ -12,7 +12,7 @@ import pyarrow as pa
 from crossfeed.cluster.transport.messages import RunFragment
 from crossfeed.columnar.arrays import get_array, get_arrays
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
-from crossfeed.model.types import get_arrow_type
+from crossfeed.model.types import get_arrow_type, quote_identifier
 from crossfeed.serving.administration.row_filters import get_row_filter
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
@@ -40,17 +40,17 @@ from crossfeed.serving.planning.runner import (
     combine_batches,
     run_with_replanning,
 )
+from crossfeed.serving.scan.distinct_summaries import count_distinct_members
 from crossfeed.serving.scan.kernel_aggregates import build_cast, build_result_column, parse_quantile
 from crossfeed.serving.scan.local_query import NOT_SUMMARIZED_STATE
 from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.requests import Value
-from crossfeed.serving.scan.summaries import count_distinct_bits, merge_windows
+from crossfeed.serving.scan.summaries import merge_windows
 from crossfeed.serving.sharding.fragments import (
     DECLINED_STATE,
+    Fragment,
     build_candidate_fragment,
     build_scan_fragment,
-    encode_plan,
-    format_view,
     list_queries,
 )
 from crossfeed.serving.sharding.spool import ByteBudget, Spool
@@ -60,7 +60,7 @@ from crossfeed.serving.store.view_state import ViewStates
 from crossfeed.serving.wire.pg_types import ResultColumn
 
 _DATA_EXCEPTION_CLASS = "22"
-_MERGE_MEMORY_FACTOR = 4
+_MERGE_MEMORY_FACTOR, _UNION_MEMORY_FACTOR = 4, 1.5
 _MIN_RANKED_ROW_COUNT = 2000
 # These are the same after a conversion to Arrow and back.
 _FORWARDED_TYPES = {*NATIVE_TYPES.values(), "VARCHAR"} - {"INTERVAL", "TIME", "UUID"}
@@ -121,7 +121,7 @@ class ShardedQuery(PlanRunner):
 
         def run_plan(plan: QueryPlan) -> str:
             table_name, rows = self._gather_fragment(
-                self._view_columns[0][0], plan, "groups", lambda: empty_sql
+                self._view_columns[0][0], Fragment.from_plan(plan), "groups", lambda: empty_sql
             )
             sql = f"SELECT {', '.join(map(format_value, outputs))} FROM {table_name} scanned"
             self._finish = (Finish(tuple(item.name for item in outputs), None, (), 0, None, outputs), sql)
@@ -151,26 +151,25 @@ class ShardedQuery(PlanRunner):
         return self._search_groups(request, version, self._time_zone, self._query_nodes.get_shard_count())
 
     def _list_candidates(self, request: CandidateRequest) -> pa.Array | None:
+        fragment = Fragment.from_plan(build_candidate_fragment(request))
         try:
-            spool = self._gather_rows(request.scan.view_name, build_candidate_fragment(request), request.kind)
+            spool = self._gather_rows(request.scan.view_name, fragment, request.kind)
         except StepDeclinedError:
             return None
         return get_array(spool.read_table(), "c0")
 
     def _run_scan(self, request: ScanRequest) -> str | None:
-        view_sql = format_view(request.view_name)
-        unfiltered_sql = msgspec.structs.replace(request, conditions=()).format_select(view_sql)
-        cache, key = self._context.translation_cache, (unfiltered_sql, self._view_columns)
-        if (types := cache.get(key)) is None:
-            types = list(map(str, self._cursor.sql(unfiltered_sql).types))
-            cache.put(key, types, len(unfiltered_sql))
-        if not all(sql_type == STATE_TYPE or is_carried(sql_type) for sql_type in types):
-            return None
         try:
-            plan, merge_rows = build_scan_fragment(request, types), partial(self._merge_rows, request, types)
-            format_sql = partial(_format_fragment, plan, view_sql)
+            if not (prepared := self._prepare_scan(request)):
+                return None
+            fragment, types = prepared
+            format_sql = partial(self._format_fragment, fragment.plan)
             table_name, rows = self._gather_fragment(
-                request.view_name, plan, request.kind, format_sql, merge_rows
+                request.view_name,
+                fragment,
+                request.kind,
+                format_sql,
+                partial(self._merge_rows, request, types),
             )
         except (UnsupportedError, StepDeclinedError):
             return None
@@ -187,24 +186,54 @@ class ShardedQuery(PlanRunner):
             else build_restored_value(f"r.c{index}", sql_type)
             for index, sql_type in enumerate(types)
         ]
-        type_source = (
-            f" LEFT JOIN (FROM ({unfiltered_sql}) LIMIT 0) typed ON false" if STATE_TYPE in types else ""
-        )
-        sql = f"SELECT {', '.join(outputs)} FROM {table_name} r{type_source}"
+        sql = f"SELECT {', '.join(outputs)} FROM {table_name} r"
+        if STATE_TYPE in types:
+            sql += f" LEFT JOIN (FROM ({self._format_unfiltered(request)}) LIMIT 0) typed ON false"
         if isinstance(rows, pa.Table):
             self._direct_results[sql] = (rows, _restore_types(types))
         return sql
 
+    def _prepare_scan(self, request: ScanRequest) -> tuple[Fragment, list[str]] | None:
+        """Also return the types of the result. Raises UnsupportedError."""
+        cache = self._context.translation_cache
+        if prepared := cache.get(key := (request, self._view_columns)):
+            return prepared
+        if (types := cache.get(type_key := (Fragment, sql := self._format_unfiltered(request)))) is None:
+            cache.put(type_key, types := list(map(str, self._cursor.sql(sql).types)), len(sql))
+        if not all(sql_type == STATE_TYPE or is_carried(sql_type) for sql_type in types):
+            return None
+        fragment = Fragment.from_plan(build_scan_fragment(request, types))
+        cache.put(key, (fragment, types), 3 * len(fragment.data))
+        return fragment, types
+
+    def _format_fragment(self, plan: QueryPlan) -> str:
+        [(placeholder, request, _)] = plan.steps
+        assert isinstance(request, ScanRequest)
+        scan_sql = request.format_select(self._format_empty_view(request))
+        return replace_placeholders(plan.sql, {placeholder: f"({scan_sql})"})
+
+    def _format_unfiltered(self, request: ScanRequest) -> str:
+        return msgspec.structs.replace(request, conditions=()).format_select(self._format_empty_view(request))
+
+    def _format_empty_view(self, request: ScanRequest) -> str:
+        """DuckDB's catalog may have the columns of a later version than the snapshot's."""
+        columns = dict(self._view_columns)[request.view_name]
+        outputs = (f"NULL::{item.type} AS {quote_identifier(item.name)}" for item in columns)
+        return f"(SELECT {', '.join(outputs)} LIMIT 0)"
+
     def _merge_rows(self, request: ScanRequest, types: list[str], spool: Spool) -> pa.Table | None:
         """Return the rows that the query needs, or None to leave them in `spool`. Raises UnsupportedError."""
-        is_summarized = request.kind == "summarized groups"
-        if not (is_summarized or request.top):
+        summarized = list(filter(request.has_summary, request.aggregates))
+        if not (summarized or request.top):
             return spool.small_table
-        if _MERGE_MEMORY_FACTOR * self._budget.used_bytes > self._context.database.query_limits.memory_bytes:
-            if is_summarized:
+        has_only_sets = summarized and all(call.is_distinct for call in summarized)
+        byte_count = spool.byte_count * (_UNION_MEMORY_FACTOR if has_only_sets else _MERGE_MEMORY_FACTOR)
+        if byte_count > self._context.database.query_limits.memory_bytes:
+            if summarized:
                 raise UnsupportedError
             return None
-        rows = _merge_summaries(request, types, spool.read_table()) if is_summarized else spool.read_table()
+        rows = spool.read_table()
+        rows = (_merge_summaries(request, types, rows) if summarized else rows).combine_chunks()
         if request.top and self.shortcuts.searches_top_groups and len(rows) > _MIN_RANKED_ROW_COUNT:
             columns = evaluate_values(_restore_types(types), combine_batches(rows.to_batches(), rows.schema))
             if columns and (ranking := rank_groups(request, columns)):
@@ -214,7 +243,7 @@ class ShardedQuery(PlanRunner):
     def _gather_fragment(
         self,
         view_name: str,
-        plan: QueryPlan,
+        fragment: Fragment,
         kind: str,
         format_sql: Callable[[], str],
         merge_rows: Callable[[Spool], pa.Table | None] = lambda spool: spool.small_table,
@@ -227,14 +256,14 @@ class ShardedQuery(PlanRunner):
         if self._is_dry_run:
             rows = self._cursor.sql(format_sql()).limit(0).to_arrow_table()
         else:
-            spool = self._gather_rows(view_name, plan, kind)
+            spool = self._gather_rows(view_name, fragment, kind)
             table = merge_rows(spool)
             rows = spool if table is None else table
         table_name = self._register_table(rows)
         duration = "" if self._is_dry_run else f" ({time.monotonic() - started_at:.3f} s)"
         if self.explains:
             self.explanations.append(
-                f"{table_name}, from every shard{duration}: {'; '.join(list_queries(plan))}"
+                f"{table_name}, from every shard{duration}: {'; '.join(list_queries(fragment.plan))}"
             )
         return table_name, rows
 
@@ -242,23 +271,23 @@ class ShardedQuery(PlanRunner):
         queue = self._context.database.query_queue
         self._slot.enter_context(queue.hold_slot(self._cancellation, is_continuation))
 
-    def _gather_rows(self, view_name: str, plan: QueryPlan, kind: str) -> Spool:
+    def _gather_rows(self, view_name: str, fragment: Fragment, kind: str) -> Spool:
         query_nodes, snapshot_id = self._query_nodes, self._views[view_name].status.snapshot_id
         assert snapshot_id is not None
         create_spill_directory(self._context.database.cache_directory)
         spool = Spool(self._context.database.cache_directory, self._budget)
         self._spools.append(spool)
-        fragment = RunFragment(
+        request = RunFragment(
             view_name,
             snapshot_id,
-            encode_plan(plan),
+            fragment.data,
             self._time_zone,
             self._cancellation.user_name,
             returns_summaries=kind == "summarized groups",
             row_filter=get_row_filter(self._views[view_name]),
         )
         self._slot.close()
-        gathering = query_nodes.gather_rows(fragment, spool, needs_one_shard=kind == "groups")
+        gathering = query_nodes.gather_rows(request, spool, kind == "groups", fragment.affinity)
         try:
             self._cancellation.wait_for_coroutine(gathering, self._context.loop)
         except SqlError as error:
@@ -275,20 +304,16 @@ def _restore_types(types: Sequence[str]) -> list[Value]:
 
 def _merge_summaries(request: ScanRequest, types: list[str], rows: pa.Table) -> pa.Table:
     """Replace each summary by the result of its group. Raises UnsupportedError."""
-    arrays, key_count = get_arrays(rows, rows.column_names), len(request.values)
-    keys = [array.cast(get_arrow_type(name)) for array, name in zip(arrays[:key_count], types, strict=False)]
+    names, key_count = rows.column_names, len(request.values)
+    arrays = get_arrays(rows, names[:key_count])
+    keys = [array.cast(get_arrow_type(name)) for array, name in zip(arrays, types, strict=False)]
     groups, group_count = assign_group_ids_by_hash(keys or [pa.repeat(0, len(rows))])
     for index, call in enumerate(request.aggregates, key_count):
-        arguments = arrays[index], groups, group_count
-        if call.is_distinct:
-            arrays[index] = count_distinct_bits(*arguments).take(groups)
-        elif call.is_summarized:
-            arrow_type = get_arrow_type(types[index])
-            arrays[index] = merge_windows(*arguments, parse_quantile(call), arrow_type).take(groups)
-    return pa.table(arrays, rows.column_names)
-
-
-def _format_fragment(plan: QueryPlan, view_sql: str) -> str:
-    [(placeholder, request, _)] = plan.steps
-    assert isinstance(request, ScanRequest)
-    return replace_placeholders(plan.sql, {placeholder: f"({request.format_select(view_sql)})"})
+        if not request.has_summary(call):
+            arrays.append(rows.column(index))
+        elif call.is_distinct:
+            arrays.append(count_distinct_members(rows.column(index), groups, group_count).take(groups))
+        else:
+            arguments = (groups, group_count, parse_quantile(call), get_arrow_type(types[index]))
+            arrays.append(merge_windows(get_array(rows, names[index]), *arguments).take(groups))
+    return pa.table(arrays, names)

@@ -10,11 +10,23 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.storage.encoding import decompress_table
+from crossfeed.storage.encoding import compress_table, decompress_table, deserialize_table, serialize_table
 from crossfeed.storage.temporary_files import open_temporary_file
 
+_MIN_COMPRESSED_BYTES = 32 * 2**10
 _MAX_MEMORY_BYTES = 2 * 2**20
 _MAX_DECOMPRESSED_BYTES = 8 * 2**20
+
+
+def encode_chunk(table: pa.Table) -> bytes:
+    """The first byte tells whether the rest is compressed."""
+    if table.get_total_buffer_size() < _MIN_COMPRESSED_BYTES:
+        return b"\0" + serialize_table(table).to_pybytes()
+    return b"\1" + compress_table(table)
+
+
+def decode_chunk(data: bytes) -> pa.Table:
+    return decompress_table(data[1:]) if data[0] else deserialize_table(data[1:])
 
 
 class ChunkLocation(NamedTuple):
@@ -49,8 +61,14 @@ class Spool:
     def __init__(self, directory: Path, budget: ByteBudget) -> None:
         self.budget = budget
         self.locations: list[ChunkLocation] = []
+        self._earlier_bytes = budget.used_bytes
         self._file = open_temporary_file(directory, _MAX_MEMORY_BYTES)
         self._lock = threading.Lock()
+
+    @cached_property
+    def byte_count(self) -> int:
+        """The uncompressed size. It must be first read before the query gathers further rows."""
+        return self.budget.used_bytes - self._earlier_bytes
 
     def write_chunk(self, data: bytes) -> ChunkLocation:
         with self._lock:
@@ -71,10 +89,10 @@ class Spool:
     @cached_property
     def small_table(self) -> pa.Table | None:
         """All rows, if they are few. DuckDB's low-priority threads then never hold the interpreter lock."""
-        return None if self.budget.used_bytes > _MAX_DECOMPRESSED_BYTES else self.read_table()
+        return None if self.byte_count > _MAX_DECOMPRESSED_BYTES else self.read_table().combine_chunks()
 
     def read_table(self) -> pa.Table:
-        return pa.concat_tables(self._read_tables()).combine_chunks()
+        return pa.concat_tables(self._read_tables())
 
     @cached_property
     def schema(self) -> pa.Schema:
@@ -101,4 +119,4 @@ class Spool:
         with self._lock:
             self._file.seek(location.offset)
             data = self._file.read(location.size)
-        return decompress_table(data)
+        return decode_chunk(data)

@@ -1,6 +1,6 @@
 """Runs a session's compiled queries in its snapshot, and encodes their rows."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack
 from functools import partial
 from typing import cast
@@ -177,7 +177,9 @@ class QueryExecution:
                 if isinstance(runner, LocalQuery):
                     sql = runner.run_query(self._get_plan_builder(runner, query))
                 if runner and not prefix and self._context.shortcuts.finishes_in_arrow:
-                    batches = self._format_rows(runner.finish_rows(), columns, flags)
+                    if parts := runner.stream_rows():
+                        batches = self._format_stream(parts, columns, flags)
+                    batches = batches or self._format_rows(runner.finish_rows(), columns, flags)
                 if runner and not batches:
                     runner.register_tables()
                 if prefix:
@@ -273,24 +275,33 @@ class QueryExecution:
     def _format_rows(
         self, arrays: list[pa.Array] | None, columns: list[ResultColumn], flags: list[bool]
     ) -> pa.RecordBatchReader | None:
-        formatted = {
-            str(index): format_values(values, columns[index].type, flags[index], self._transaction.time_zone)
-            for index, values in enumerate(arrays or ())
-        }
-        if not formatted or any(values is None for values in formatted.values()):
+        batch = _format_batch(arrays, columns, flags, self._transaction.time_zone) if arrays else None
+        return None if batch is None else pa.table(batch).to_reader()
+
+    def _format_stream(
+        self, parts: Iterator[list[pa.Array]], columns: list[ResultColumn], flags: list[bool]
+    ) -> pa.RecordBatchReader | None:
+        """The first of `parts` has only the types. DuckDB formats a part that has an unusual value."""
+        time_zone = self._transaction.time_zone
+        if (empty := _format_batch(next(parts), columns, flags, time_zone)) is None:
             return None
-        return pa.table(formatted).to_reader()
+
+        def format_parts() -> Iterator[pa.RecordBatch]:
+            for arrays in parts:
+                if (batch := _format_batch(arrays, columns, flags, time_zone)) is not None:
+                    yield batch
+                else:
+                    relation = self._transaction.cursor.from_arrow(pa.table(arrays, empty.schema.names))
+                    table = relation.project(_list_expressions(columns, flags, None)).to_arrow_table()
+                    yield from table.cast(empty.schema).to_batches()
+
+        return pa.RecordBatchReader.from_batches(empty.schema, format_parts())
 
     def _run_in_duckdb(
         self, sql: str, columns: list[ResultColumn], flags: list[bool], text_zone: str | None
     ) -> pa.RecordBatchReader:
-        expressions = [
-            f"{build_value_expression(f'#{index + 1}', column.type, flags[index], text_zone)} AS c{index}"
-            for index, column in enumerate(columns)
-        ]
-        return open_arrow_reader(
-            self._transaction.cursor, f"SELECT {', '.join(expressions)} FROM ({sql})", VECTOR_ROW_COUNT
-        )
+        sql = f"SELECT {_list_expressions(columns, flags, text_zone)} FROM ({sql})"
+        return open_arrow_reader(self._transaction.cursor, sql, VECTOR_ROW_COUNT)
 
     def _hold_slot(
         self, references: QueryReferences, is_continuation: bool = False
@@ -311,6 +322,24 @@ class QueryExecution:
                 with self._transaction.allow_interrupt(), self._hold_slot(references, is_continuation=True):
                     chunk = encoder.encode_chunk()
                 yield chunk
+
+
+def _format_batch(
+    arrays: list[pa.Array], columns: list[ResultColumn], flags: list[bool], time_zone: str
+) -> pa.RecordBatch | None:
+    """Return what `_list_expressions` selects, unless only DuckDB can compute it."""
+    formatted = {
+        f"c{index}": format_values(values, columns[index].type, flags[index], time_zone)
+        for index, values in enumerate(arrays)
+    }
+    return None if any(values is None for values in formatted.values()) else pa.record_batch(formatted)
+
+
+def _list_expressions(columns: list[ResultColumn], flags: list[bool], text_zone: str | None) -> str:
+    return ", ".join(
+        f"{build_value_expression(f'#{index + 1}', column.type, flags[index], text_zone)} AS c{index}"
+        for index, column in enumerate(columns)
+    )
 
 
 def _describe_relation(relation: duckdb.DuckDBPyRelation, references: QueryReferences) -> list[ResultColumn]:

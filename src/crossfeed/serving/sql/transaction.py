@@ -2,8 +2,8 @@
 
 The first query of the client's transaction that reads rows of a view, or of a table in the `crossfeed`
 schema, *pins* its snapshot until `end_transaction`. If a pinned snapshot is lost earlier, later reads fail.
-They never move to a newer one. The snapshot includes a read-only DuckDB transaction wherever DuckDB resolves
-a view's name: in its own dialect, and with query nodes.
+They never move to a newer one. The snapshot includes a read-only DuckDB transaction in DuckDB's dialect,
+where DuckDB resolves the views' names.
 
 Describing a statement must not pin. asyncpg prepares without a Sync, so its implicit transaction stays open
 until the statement is executed, which may be much later.
@@ -191,7 +191,7 @@ class ReadTransaction:
 
     def _begin_transaction(self) -> ViewStates:
         """Begin DuckDB's transaction if the query needs one, and return the latest views."""
-        if self._has_transaction or not (self._settings.dialect == "duckdb" or self._context.query_nodes):
+        if self._has_transaction or self._settings.dialect != "duckdb":
             return self._database.get_latest_views()
         self._has_transaction = True
         views = self._database.begin_snapshot(self.cursor)

@@ -16,13 +16,16 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from crossfeed.columnar.arrays import get_offsets_and_data
 from crossfeed.model.types import get_arrow_type, normalize_type
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, Expression, get_duckdb_type
 from crossfeed.serving.sql.values.text_format import format_json, format_text
 from crossfeed.serving.sql.values.time_zones import get_text_pattern
+from crossfeed.serving.store.words import encode_words
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.data_rows import frame_many_rows
 from crossfeed.serving.wire.pg_types import PgType
+from crossfeed.serving.wire.word_texts import WordFormat, format_words
 
 # PostgreSQL counts from 2000-01-01.
 EPOCH_DAYS = 10_957
@@ -67,11 +70,10 @@ _EPOCH_OFFSETS = {
     pg_types.TIMESTAMP: EPOCH_MICROSECONDS,
     pg_types.TIMESTAMPTZ: EPOCH_MICROSECONDS,
 }
-# The magnitudes for which Arrow's text is PostgreSQL's: years of four digits.
-_PLAIN_RANGES = {
-    pg_types.DATE: (0, 300_000),
-    pg_types.TIMESTAMP: (0, 2e16),
-    pg_types.TIMESTAMPTZ: (0, 2e16),
+_WORD_FORMATS = {
+    pg_types.DATE: WordFormat.DATE,
+    pg_types.TIMESTAMP: WordFormat.TIMESTAMP,
+    pg_types.TIMESTAMPTZ: WordFormat.UTC_TIMESTAMP,
 }
 _PLAIN_DOUBLE_RANGE = (1e-4, 1e10)  # Outside it, Arrow and PostgreSQL differ in their use of exponents.
 # Below this, a loop is faster than the kernels' fixed cost.
@@ -123,27 +125,19 @@ def format_values(values: pa.Array, pg_type: PgType, is_binary: bool, time_zone:
         return values.cast(pa.int8()) if is_binary else pc.if_else(values, "t", "f")
     if is_binary or pg_type is pg_types.FLOAT8:
         return values
-    if pa.types.is_integer(values.type):
-        return values.cast(pa.string())
-    if pg_type not in _PLAIN_RANGES or (pg_type is pg_types.TIMESTAMPTZ and time_zone != "UTC"):
+    word_format = WordFormat.NUMBER if pa.types.is_integer(values.type) else _WORD_FORMATS.get(pg_type)
+    if word_format is None or (pg_type is pg_types.TIMESTAMPTZ and time_zone != "UTC"):
         return None
-    numbers = _view_values(values.drop_null(), np.dtype(_FIXED_WIDTH_TYPES[pg_type]))
-    magnitudes, (lowest, highest) = np.abs(numbers[numbers != 0]), _PLAIN_RANGES[pg_type]
-    if not ((magnitudes >= lowest) & (magnitudes < highest)).all():
-        return None
-    if not pa.types.is_timestamp(values.type):
-        return values.cast(pa.string())
-    texts = pc.ascii_rtrim(pc.ascii_rtrim(values.view(pa.timestamp("us")).cast(pa.string()), "0"), ".")
-    return texts if pg_type is pg_types.TIMESTAMP else pc.binary_join_element_wise(texts, "+00", "")
+    return None if (words := encode_words(values)) is None else format_words(words, word_format)
 
 
 def format_decimals(values: pa.Array) -> pa.Array | None:
-    """Return None for another type, and for a scale at which Arrow writes exponents."""
-    return (
-        values.cast(pa.large_string())
-        if pa.types.is_decimal(values.type) and values.type.scale <= 6
-        else None
-    )
+    """Return None for another type, and for large values with a scale at which Arrow writes exponents."""
+    if not pa.types.is_decimal(values.type):
+        return None
+    if pa.types.is_decimal128(values.type) and (words := encode_words(values)) is not None:
+        return format_words(words, WordFormat.NUMBER, values.type.scale)
+    return values.cast(pa.large_string()) if values.type.scale <= 6 else None
 
 
 def encode_values(
@@ -237,7 +231,9 @@ def _encode_text(values: pa.Array, pg_type: PgType) -> pa.Array:
 
 
 def _has_leading_point(values: pa.Array) -> bool:
-    return any(pc.starts_with(values, prefix).true_count for prefix in (".", "-."))
+    offsets, data = get_offsets_and_data(values.cast(_BYTES))
+    starts = offsets[:-1] + (data.take(offsets[:-1], mode="clip") == ord("-"))
+    return bool((data.take(starts, mode="clip") == ord(".")).any())
 
 
 def _has_era(values: pa.Array) -> bool:

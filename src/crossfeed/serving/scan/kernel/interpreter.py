@@ -20,7 +20,7 @@ from crossfeed.serving.scan.kernel.states import (
     sum_selected,
     update_maximum,
 )
-from crossfeed.serving.scan.kernel.word_sets import find_bucket, look_up_bits, set_bits
+from crossfeed.serving.scan.kernel.word_sets import look_up_bits, look_up_members, set_bits
 from crossfeed.serving.store.delete_bitmaps import PAGE_SIZE
 from crossfeed.serving.store.packed_words import unpack_block
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, BLOCKS_PER_SEGMENT
@@ -120,10 +120,7 @@ def run_program(
                 table = as_pointer(get_address(tables) + p * tables.strides[0], np.int64)
                 look_up_words(opcode, out, a, table, q, count)
             elif opcode == Opcode.MEMBER:
-                members = as_pointer(tables[p, 0], np.int64)
-                for row in range(count):
-                    is_member = members[find_bucket(members, tables[p, 3], a[row])] == a[row]
-                    out[row] = NULL_WORD if a[row] == NULL_WORD else np.int64(is_member)
+                look_up_members(as_pointer(tables[p, 0], np.int64), tables[p, 3], out, a, count)
             elif opcode == Opcode.TEST_BIT:
                 look_up_bits(as_pointer(tables[p, 0], np.int64), 64 * tables[p, 3], out, a, q, count)
             elif opcode <= Opcode.IF:
@@ -162,6 +159,8 @@ def run_program(
                 has_one_group = index_groups(a, mask, offsets, p, q, states.shape[1], count)
                 for row in range(count if states.nbytes > _MAX_CACHED_STATE_BYTES else 0):
                     prefetch_line(get_address(states) + 8 * offsets[row])
+            elif opcode == Opcode.ONE_GROUP:
+                has_one_group, offsets[0] = True, states.shape[1]
             elif opcode == Opcode.HASH_GROUPS:
                 counters[Counter.GROUP_COUNT.value] = hash_groups(
                     a, offsets, count, states, buckets, group_count

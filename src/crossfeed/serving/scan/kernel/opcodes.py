@@ -42,7 +42,7 @@ class Opcode(IntEnum):
     IS_NULL = auto()
     LOGICAL = auto()  # a AND b if p is 0, and a OR b if it is 1.
     COMBINE = auto()  # a * p + max(b, q) - q: appends a digit to a group's key.
-    HASH = auto()  # Mixes the word b into the hash a. The result has HASH_BIT_COUNT bits, even for NULL.
+    HASH = auto()  # Of the words a and b. The result has HASH_BIT_COUNT bits, even for NULL.
     IF = auto()
     SKIP_INSIDE = auto()  # Skips the next LOAD and FILTER if the column's zone is within p..q.
     SKIP_CONSTANT = auto()  # Does the next LOAD, BUCKET and GATHER at once, if a block has one result.
@@ -52,6 +52,7 @@ class Opcode(IntEnum):
     ZONE = auto()  # Writes the least and the greatest a of the unmasked rows to the block's row of table p.
     SET_BITS = auto()  # Sets bit a of table p, which threads may share.
     INDEX_GROUPS = auto()  # Group a has state a + 1, and masked rows state 0, in one of q + 1 sets of p.
+    ONE_GROUP = auto()  # All rows have state 1. `INCREMENT` cannot follow it.
     HASH_GROUPS = auto()  # States are assigned in order, and each ends with its group's key a.
     INCREMENT = auto()  # Element p + a of the group's state.
     ACCUMULATE = auto()  # Adds the first q of a, b and c to the elements from p on, modulo 2**64.

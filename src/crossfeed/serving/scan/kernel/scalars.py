@@ -122,8 +122,9 @@ def compute_words(opcode: int, out: Any, a: Any, b: Any, c: Any, p: int, q: int,
             out[row] = a[row] * p + (max(b[row], q) - q)
     elif opcode == Opcode.HASH:
         for row in range(count):
-            state = np.uint64(a[row] ^ (a[row] >> 29)) + np.uint64(b[row] ^ (b[row] >> 32))
-            out[row] = state * np.uint64(0x9E3779B97F4A7C15) >> np.uint64(64 - HASH_BIT_COUNT)
+            first, second = np.uint64(a[row] ^ (a[row] >> 32)), np.uint64(b[row] ^ (b[row] >> 32))
+            state = first * np.uint64(0x9E3779B97F4A7C15) + second * np.uint64(0xBF58476D1CE4E5BA)
+            out[row] = state >> np.uint64(64 - HASH_BIT_COUNT)
     else:
         for row in range(count):
             if_true, if_false = b[row], c[row]

@@ -5,6 +5,7 @@ from typing import Any
 import numba
 import numpy as np
 from numba import types
+from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic
 
 from crossfeed.columnar.intrinsics import as_pointer
@@ -57,21 +58,40 @@ def get_home(key: int, bucket_count: int) -> Any:
 
 
 @numba.njit
-def find_bucket(members: Any, bucket_count: int, word: int) -> int:
+def _find_bucket(members: Any, bucket_count: int, word: int) -> int:
     bucket = get_home(word, bucket_count)
-    # One branch, which is predictable both for members and for other words.
-    while min(np.uint64(members[bucket] ^ NULL_WORD), np.uint64(members[bucket] ^ word)):
+    while members[bucket] != NULL_WORD and members[bucket] != word:
         bucket = (bucket + 1) & (bucket_count - 1)
     return bucket
+
+
+@numba.njit
+def look_up_members(members: Any, bucket_count: int, out: Any, a: Any, count: int) -> None:
+    """The first bucket decides for nearly all words, so only the last loop has a branch, which is rare."""
+    for row in range(count):
+        out[row] = get_home(a[row], bucket_count)
+    for row in range(count):
+        out[row] = members[out[row]]
+    for row in range(count):
+        result = 1 if out[row] == a[row] else 0 if out[row] == NULL_WORD else -1
+        out[row] = NULL_WORD if a[row] == NULL_WORD else result
+    for start in range(0, count, 64):
+        undecided_rows = np.uint64(0)
+        for row in range(start, min(start + 64, count)):
+            undecided_rows |= np.uint64(out[row] == -1) << np.uint64(row & 63)
+        while undecided_rows:
+            row = start + trailing_zeros(np.int64(undecided_rows))
+            out[row] = members[_find_bucket(members, bucket_count, a[row])] == a[row]
+            undecided_rows &= undecided_rows - np.uint64(1)
 
 
 @numba.njit(cache=True, nogil=True)
 def _add_members(members: np.ndarray, words: np.ndarray) -> None:
     for word in words:
-        members[find_bucket(members, len(members), word)] = word
+        members[_find_bucket(members, len(members), word)] = word
 
 
 def build_word_set(words: np.ndarray) -> np.ndarray:
-    """Return a hash table so sparse that a miss is a predictable branch."""
+    """Return a hash table so sparse that few words collide."""
     _add_members(members := np.full(max(16 << len(words).bit_length(), 2048), NULL_WORD), words)
     return members
