@@ -28,7 +28,8 @@ users = {{ crossfeed.password = "benchmark", heavy.password = "benchmark" }}
 """
 ROWS_SQL = """
     SELECT i AS order_id, (i % 99991 / 100)::DECIMAL(12,2) AS amount,
-        DATE '2024-01-01' + (i % 365)::INT AS day, ['gold', 'silver', NULL][i % 3 + 1] AS tier
+        DATE '2024-01-01' + (i % 365)::INT AS day, ['gold', 'silver', NULL][i % 3 + 1] AS tier,
+        floor(pow(1e6, hash(i) % 99991 / 99991))::BIGINT AS customer_id
     FROM range({row_count}) t(i)
 """
 GROUP_SQL = "SELECT tier, count(*), sum(amount) FROM freight WHERE order_id > {n} GROUP BY 1 ORDER BY 1"
@@ -40,6 +41,10 @@ QUERIES = {
     "lookup, parameter": "SELECT * FROM freight WHERE order_id = %s",
     "group": GROUP_SQL,
     "group, parameter": GROUP_SQL.format(n="%s"),
+    "top groups": """
+        SELECT customer_id, tier, sum(amount), count(DISTINCT day) FROM freight WHERE order_id > {n}
+        GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10
+    """,
     "dashboard": """
         SELECT date_trunc('month', day::timestamp), tier, count(*), sum(amount), round(avg(amount), 2)
         FROM freight
@@ -64,7 +69,7 @@ def read_cpu_seconds(pipeline):
     return sum(sum(process.cpu_times()[:2]) for process in processes)
 
 
-def measure_overhead(pipeline, connection, run_count=1000):
+def measure_overhead(pipeline, connection, run_count=300):
     for name, sql in QUERIES.items():
         for _ in range(10):
             time_query(connection, sql)

@@ -94,7 +94,7 @@ class Compiler:
             is_sparse = operand.domain_size > _SMALL_TABLE_LENGTH or operand.sql_type == "DOUBLE"
             if (
                 isinstance(value, Call)
-                and value.operator != "HASH"
+                and value.operator not in KERNEL_OPERATORS
                 and operand.dictionary is None
                 and is_sparse
             ):

@@ -22,7 +22,10 @@ _TEMPLATE = "error('only the scan kernel has this operator')"
 
 def build_hash(keys: Sequence[Value], bit_count: int = HASH_BIT_COUNT) -> Call:
     """A hash with fewer bits is a prefix of the whole one."""
-    return Call(_TEMPLATE, tuple(keys), "HASH", sql_type="BIGINT", texts=(str(bit_count),))
+    whole = Call(_TEMPLATE, tuple(keys), "HASH", sql_type="BIGINT")
+    if bit_count == HASH_BIT_COUNT:
+        return whole
+    return Call(_TEMPLATE, (whole,), "HASH PREFIX", sql_type="BIGINT", texts=(str(bit_count),))
 
 
 def build_hash_test(keys: Sequence[Value], hashes: bytes, is_negated: bool = False) -> Call:
@@ -40,8 +43,9 @@ def apply_kernel_operator(call: Call, operands: Sequence[Operand]) -> Operand:
         state, *others = map(_build_hash_input, operands)
         for operand in others or [state]:
             state = Operand(Opcode.HASH, (state, operand), (0, 0), "BIGINT", 0, 2**HASH_BIT_COUNT - 1, False)
-        dropped_bit_count = HASH_BIT_COUNT - int(call.texts[0])
-        return shift_operand(state, dropped_bit_count) if dropped_bit_count else state
+        return state
+    if call.operator == "HASH PREFIX":
+        return shift_operand(operands[0], HASH_BIT_COUNT - int(call.texts[0]))
     operand = decode_operand(operands[0])
     if call.operator == "POSITIVE_PART":
         bounds = (0, max(operand.maximum, 0))

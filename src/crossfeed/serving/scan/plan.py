@@ -129,7 +129,7 @@ class ScanPlan:
             if dimension.kind == "inner":
                 self.filters.append(Filter(self.compiler.compile_match_test(index)))
         self.residual_view_filters = [item for item in view_filters if not self._add_filter(item)]
-        self.filters.sort(key=lambda item: _reads_large_table(item.operand))
+        self.filters.sort(key=lambda item: (item.keeps_most_rows, _reads_large_table(item.operand)))
         self.passes = self._list_passes(selection)
 
     @property
@@ -303,9 +303,9 @@ class ScanPlan:
             if (operand := decode_operand(self.compiler.compile_value(condition))).sql_type == "BOOLEAN":
                 is_range = operand.opcode == Opcode.IN_RANGE
                 if (operand.opcode, operand.parameters[0]) != (Opcode.CONSTANT, 1):
-                    self.filters.append(
-                        Filter(operand.inputs[0], *operand.parameters) if is_range else Filter(operand)
-                    )
+                    item = Filter(operand.inputs[0], *operand.parameters) if is_range else Filter(operand)
+                    keeps_most_rows = isinstance(condition, Call) and condition.operator == "HASH NOT IN"
+                    self.filters.append(item._replace(keeps_most_rows=keeps_most_rows))
                 return True
         return False
 

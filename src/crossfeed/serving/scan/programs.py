@@ -29,6 +29,7 @@ class Filter(NamedTuple):
     operand: Operand
     low: int = 1
     high: int = 1
+    keeps_most_rows: bool = False
 
 
 class _Instruction(NamedTuple):
@@ -53,11 +54,12 @@ class Program:
         self.add_filters(filters)
 
     def add_filters(self, filters: Sequence[Filter]) -> None:
-        for operand, low, high in filters:
-            if operand.opcode == Opcode.LOAD and operand.dimension_index is None:
+        for operand, low, high, keeps_most_rows in filters:
+            if operand.opcode == Opcode.LOAD and operand.dimension_index is None and not keeps_most_rows:
                 self.add_instruction(Opcode.SKIP_INSIDE, (), (low, high))
-            self.add_instruction(Opcode.FILTER, [operand], (low, high))
-            self._valid_results.clear()
+            self.add_instruction(Opcode.MASK if keeps_most_rows else Opcode.FILTER, [operand], (low, high))
+            if not keeps_most_rows:
+                self._valid_results.clear()
 
     def add_instruction(
         self, opcode: Opcode, inputs: Sequence[Operand] = (), parameters: tuple[int, int] = (0, 0)

@@ -11,10 +11,10 @@ Operator = Literal[
     "", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=", "AND", "OR", "NOT", "IS NULL", "IF", "COALESCE",
     "BETWEEN", "CAST", "HOURLY", "IN", "isinf", "isfinite", "epoch_us", "SUMMAND", "QUOTIENT", "//", "%",
     "signbit", "/", "EXACT", "CHECK", "LIMB", "ROUNDED_QUOTIENT", "floor",
-    "SEARCH", "HASH", "HASH IN", "HASH NOT IN", "POSITIVE_PART",
+    "SEARCH", "HASH", "HASH PREFIX", "HASH IN", "HASH NOT IN", "POSITIVE_PART",
 ]  # fmt: skip
 
-KERNEL_OPERATORS = ("HASH", "HASH IN", "HASH NOT IN", "POSITIVE_PART")
+KERNEL_OPERATORS = ("HASH", "HASH PREFIX", "HASH IN", "HASH NOT IN", "POSITIVE_PART")
 """DuckDB cannot compute these."""
 
 Value = Union[InputColumn, "Call"]
@@ -42,7 +42,7 @@ class Call(msgspec.Struct, frozen=True, cache_hash=True):
         texts: PostgreSQL's text of a constant or of each element of a constant list, unless one is NULL.
             For `EXACT`, the name of the function, and for `ROUNDED_QUOTIENT` that of the rounding
             function. For `SEARCH`: the literal, a LIKE pattern with `x` in its place, and `lower` or nothing,
-            which is applied to the text. For `HASH`, the number of bits.
+            which is applied to the text. For `HASH PREFIX`, the number of bits.
         words: The 64-bit members for `HASH IN` and `HASH NOT IN`.
     """
 

@@ -138,13 +138,13 @@ def run_program(
                 out = as_pointer(scratch + gather[1] * register_size, np.int64)
                 if address and fill_if_constant(zone, table, gather[6], out, count):
                     next_index += 3
-            elif opcode == Opcode.FILTER:
+            elif opcode <= Opcode.MASK:
                 kept_count = 0
                 for row in range(count):
                     mask[row] &= np.uint8((p <= a[row]) & (a[row] <= q))
                     kept_count += mask[row]
                 has_masked_rows = kept_count < count
-                if kept_count < _MAX_COMPACTED_SHARE * count:
+                if opcode == Opcode.FILTER and kept_count < _MAX_COMPACTED_SHARE * count:
                     count = (
                         compact_rows(mask_address, positions_address, is_dense, out_address, count)
                         if kept_count

@@ -47,6 +47,7 @@ class Opcode(IntEnum):
     SKIP_INSIDE = auto()  # Skips the next LOAD and FILTER if the column's zone is within p..q.
     SKIP_CONSTANT = auto()  # Does the next LOAD, BUCKET and GATHER at once, if a block has one result.
     FILTER = auto()  # Keeps the rows with p <= a <= q.
+    MASK = auto()  # The same, but it never compacts the selection, so the registers stay valid.
     COMPACT = auto()
     EMIT = auto()  # To row p of the output.
     ZONE = auto()  # Writes the least and the greatest a of the unmasked rows to the block's row of table p.
