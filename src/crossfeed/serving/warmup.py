@@ -73,5 +73,6 @@ def compile_serving_kernels(database: QueryDatabase) -> None:
     frame_many_rows([numerics], b"D")
     format_words(vector, WordFormat.NUMBER)
     kernel.add_bits(vector, vector)
+    kernel.hash_words(vector, vector)
     summaries = [summarize_bitmaps(matrix, 0), summarize_words(0, vector, vector)]
     count_distinct_members(pa.chunked_array(summaries), vector, 0)

@@ -73,8 +73,8 @@ def reference(tmp_path_factory):
 def outcomes(monkeypatch):
     """Whether each search has proven its result. The limits are those that suit this view's size."""
 
-    def search_groups(search, hint):
-        results.append(bool(result := original(search, hint)))
+    def search_groups(*arguments):
+        results.append(bool(result := original(*arguments)))
         return result
 
     results, original = [], group_search.GroupSearch._search_groups
@@ -131,6 +131,34 @@ def test_few_groups_are_gathered(reference, tmp_path, outcomes):
             )
             assert compare_query(reference, connection, sql).verdict is Verdict.EQUAL
     assert outcomes == [True] * 5
+
+
+@pytest.mark.parametrize("shard_count", [0, 4])
+def test_quantiles_of_large_groups_are_bounded_by_counts(
+    reference, tmp_path, monkeypatch, outcomes, shard_count
+):
+    monkeypatch.setattr(candidates, "MAX_ROWS_PER_GROUP", 0)
+    cases = [
+        ("0.5", "amount", "", "DESC"),
+        ("0.5", "rate", "", "DESC"),
+        ("0.9", "weight", "FILTER (WHERE is_express)", "DESC NULLS LAST"),
+        ("0.25", "balance", "", "ASC"),
+        ("0", "rate", "", "ASC"),
+        ("1", "amount", "", "DESC"),
+    ]
+    with open_gateway(tmp_path, shard_count) as gateway, gateway.connect() as connection:
+        load_orders(gateway, reference, 0)
+        for (fraction, value, clause, direction), key in zip(
+            cases, ["status", "is_express"] * 3, strict=True
+        ):
+            sql = (
+                f"SELECT customer / 40, {key}, percentile_cont({fraction}) WITHIN GROUP "
+                f"(ORDER BY {value}::float8) {clause} "
+                f"FROM orders GROUP BY 1, 2 ORDER BY 3 {direction}, 1, 2 LIMIT 12"
+            )
+            assert compare_query(reference, connection, sql).verdict is Verdict.EQUAL
+            assert outcomes == [False, True], sql
+            outcomes.clear()
 
 
 def test_error_in_a_trailing_group_is_reported(reference, tmp_path, outcomes):

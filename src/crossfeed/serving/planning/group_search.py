@@ -20,6 +20,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from crossfeed.serving.errors import SqlError
+from crossfeed.serving.planning import quantile_candidates
 from crossfeed.serving.planning.group_ranking import rank_groups
 from crossfeed.serving.planning.plan import MANY_GROUPS_STATE, CandidateRequest, ScanRequest, Threshold
 from crossfeed.serving.sql.sized_cache import SizedCache
@@ -36,12 +37,19 @@ _HINT_CACHE_BYTES = 64 << 20
 
 
 class _Hint(NamedTuple):
-    """A search starts with `candidates`. They are dropped once they have grown to `max_size` bytes."""
+    """A search starts with `candidates`. They are dropped once they have grown to `max_size` bytes.
+
+    After a failure, there is none until `retry_time`. `counts_values` selects `quantile_candidates`.
+    """
 
     candidates: bytes = b""
     max_size: int = 0
     retry_time: float = 0
+    counts_values: bool = False
 
+
+_GroupLister = Callable[[bytes, Threshold | None, int], pa.Array | None]
+"""Like a `CandidateRequest` with these candidates, this threshold and this count."""
 
 _hints: weakref.WeakKeyDictionary[SharedObject, SizedCache[_Hint]] = weakref.WeakKeyDictionary()
 
@@ -63,6 +71,7 @@ class GroupSearch(NamedTuple):
     hint_owner: SharedObject | None
     run_scan: Callable[[ScanRequest], str | None]
     read_columns: Callable[[str], Sequence[pa.Array] | None]
+    read_groups: quantile_candidates.GroupReader
     list_candidates: Callable[[CandidateRequest], pa.Array | None]
 
     def run_request(self) -> str | None:
@@ -77,13 +86,16 @@ class GroupSearch(NamedTuple):
             except SqlError as error:
                 if error.state != MANY_GROUPS_STATE:
                     raise
-        if not (result := self._search_groups(hint.candidates)):
+        result = None if hint.counts_values else self._search_groups(hint.candidates, self._bound_groups)
+        if counts_values := bool(not result and quantile_candidates.find_quantile(self.request)):
+            result = self._search_groups(hint.candidates if hint.counts_values else b"", self._count_values)
+        if not result:
             self._store_hint(key, _Hint(retry_time=time.monotonic() + _FAILURE_SECONDS))
             return self.run_scan(self.request)
         sql, candidates = result
         if candidates != hint.candidates:
-            max_size = hint.max_size or 3 * len(candidates)
-            self._store_hint(key, _Hint(candidates, max_size) if len(candidates) <= max_size else _Hint())
+            new_hint = _Hint(candidates, hint.max_size or 3 * len(candidates), 0, counts_values)
+            self._store_hint(key, new_hint if len(candidates) <= new_hint.max_size else _Hint())
         return sql
 
     def _store_hint(self, key: bytes, hint: _Hint) -> None:
@@ -100,12 +112,20 @@ class GroupSearch(NamedTuple):
             return min(_SUMMARY_COUNT_FACTOR * request.top.row_count, MIN_GATHERED_GROUP_COUNT)
         return MIN_GATHERED_GROUP_COUNT
 
-    def _search_groups(self, candidates: bytes) -> tuple[str, bytes] | None:
+    def _search_groups(self, candidates: bytes, list_groups: _GroupLister) -> tuple[str, bytes] | None:
         """Return the result and its candidates, or None if the bounds exclude too few groups."""
         assert self.request.top
+
+        def add_candidates(threshold: Threshold | None) -> tuple[bytes, bool] | None:
+            """Also return whether the result has all groups that may reach `threshold`."""
+            if (hashes := list_groups(candidates, threshold, max_count)) is None:
+                return None
+            merged = np.union1d(np.frombuffer(candidates, np.int64), hashes.drop_null().to_numpy())
+            return (merged.tobytes(), not hashes.null_count) if len(merged) <= _MAX_CANDIDATE_COUNT else None
+
         max_count, is_complete = _FIRST_COUNT_FACTOR * self.request.top.row_count, False
         if not candidates:
-            if not (found := self._add_candidates(candidates, None, max_count)):
+            if not (found := add_candidates(None)):
                 return None
             candidates, is_complete = found
         for round_index in range(_MAX_ROUND_COUNT + 1):
@@ -119,7 +139,7 @@ class GroupSearch(NamedTuple):
                 return None
             room = max(_MAX_CANDIDATE_COUNT - len(candidates) // 8, 0) // self.shard_count
             max_count = min(_COUNT_FACTOR * max_count, room)
-            if not (found := self._add_candidates(candidates, ranking.threshold, max_count)):
+            if not (found := add_candidates(ranking.threshold)):
                 return None
             if found[0] == candidates:
                 return (sql, candidates) if found[1] else None
@@ -128,15 +148,24 @@ class GroupSearch(NamedTuple):
                 break
         return None
 
-    def _add_candidates(
+    def _bound_groups(
         self, candidates: bytes, threshold: Threshold | None, max_count: int
-    ) -> tuple[bytes, bool] | None:
-        """Also return whether the result has all groups that may reach `threshold`."""
-        request = CandidateRequest(replace(self.request, candidates=candidates), threshold, max_count)
-        if (hashes := self.list_candidates(request)) is None:
+    ) -> pa.Array | None:
+        scan = replace(self.request, candidates=candidates)
+        return self.list_candidates(CandidateRequest(scan, threshold, max_count))
+
+    def _count_values(
+        self, candidates: bytes, threshold: Threshold | None, max_count: int
+    ) -> pa.Array | None:
+        if self._bound_groups(b"", None, 0) is None:  # This only makes the shards' checks.
             return None
-        merged = np.union1d(np.frombuffer(candidates, np.int64), hashes.drop_null().to_numpy())
-        return merged.tobytes(), not hashes.null_count
+        if not candidates:
+            hashes = quantile_candidates.guess_groups(self.request, max_count, self.read_groups)
+            return None if hashes is None else pa.concat_arrays([pa.array(hashes), pa.nulls(1, pa.int64())])
+        if not (threshold and isinstance(threshold[0], float)):
+            return None
+        hashes = quantile_candidates.list_groups(self.request, threshold[0], self.read_groups)
+        return None if hashes is None else pa.array(hashes)
 
 
 def _get_hint(owner: SharedObject, key: bytes) -> _Hint:

@@ -155,7 +155,7 @@ class CandidateRequest(msgspec.Struct, frozen=True):
     """The hashes of a shard's groups that are not among `scan.candidates`, and that may reach `threshold`.
 
     If there are more than `max_count`, or no `threshold`, the result may have only the likeliest. It then
-    also has a NULL.
+    also has a NULL. A shard declines if it could not bound the groups, or if an aggregate could fail.
     """
 
     scan: ScanRequest

@@ -190,6 +190,10 @@ class PlanRunner(ABC):
         """Return the results of all shards that this runner reads, or None to decline."""
 
     @abstractmethod
+    def _read_groups(self, request: ScanRequest) -> list[pa.Array] | None:
+        """Return the columns of a grouped scan that is no step, unless it is declined or too large."""
+
+    @abstractmethod
     def _run_top_groups(self, request: ScanRequest) -> str | None:
         """Like `_run_scan`, for a request with `top`."""
 
@@ -198,7 +202,7 @@ class PlanRunner(ABC):
     ) -> str | None:
         if not self.shortcuts.searches_top_groups:
             return self._run_scan(request)
-        functions = (self._run_scan, self._read_columns, self._list_candidates)
+        functions = (self._run_scan, self._read_columns, self._read_groups, self._list_candidates)
         return GroupSearch(request, time_zone, shard_count, version.results, *functions).run_request()
 
     def _read_columns(self, scan_sql: str) -> list[pa.Array] | None:

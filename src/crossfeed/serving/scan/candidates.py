@@ -40,6 +40,7 @@ from crossfeed.serving.scan.operands import (
     combine_operands,
     decode_operand,
     get_exact_limits,
+    shift_operand,
 )
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Filter
@@ -54,6 +55,7 @@ _MAX_LOAD_SHARE = 0.25  # Of the threshold, in an average bucket.
 _NEAR_SHARE = 0.5  # Groups with this share of the threshold may reach it in a later version.
 _SAMPLED_ROW_COUNT = 50_000
 _FIRST_BLOCK_COUNT, _BLOCK_COUNT_FACTOR = 32, 16
+_DROPPED_DOUBLE_BIT_COUNT = 8
 _MAX_FINITE_WORD = int(np.float64(1e200).view(np.int64))
 
 GroupReader = Callable[[ScanRequest], Sequence[pa.Array] | None]
@@ -86,13 +88,13 @@ def list_candidates(
             raise UnsupportedError
     else:
         is_tight = not call or call.is_distinct or call.name == ("max" if first.is_descending else "min")
+        score, group_hash = _Score(scan, groups), scan.plan.compiler.compile_value(build_hash(keys))
+        if not request.max_count:
+            return pa.nulls(1, pa.int64())
         may_fail = not is_tight and request.threshold is None
         if may_fail and shard_count * scan.row_count > MAX_ROWS_PER_GROUP * scan.bound_group_count(keys):
             raise UnsupportedError
-        score = _Score(scan, groups)
-        hashes, is_complete = score.list_best_groups(
-            scan.plan.compiler.compile_value(build_hash(keys)), request.threshold or (), request.max_count
-        )
+        hashes, is_complete = score.list_best_groups(group_hash, request.threshold or (), request.max_count)
     return pa.concat_arrays([pa.array(hashes), pa.nulls(int(not is_complete), pa.int64())])
 
 
@@ -191,7 +193,7 @@ class _Digit:
     def __init__(self, operand: Operand, order: GroupOrder) -> None:
         self._is_double = operand.sql_type in ("FLOAT", "DOUBLE")
         self._factor = 10 ** (get_exact_limits(operand.sql_type) or (0,))[0]
-        self._strings = None
+        self._strings, self._shift = None, 0
         self._sign = 1 if order.is_descending else -1
         if operand.dictionary is not None and operand.sql_type in ("VARCHAR", "BLOB"):
             self._strings = operand.dictionary.cast(pa.large_binary())
@@ -199,10 +201,11 @@ class _Digit:
             operand = build_gather(operand, 0, np.append(NULL_WORD, ranks), "BIGINT")
         elif (operand := decode_operand(operand)).opcode == Opcode.TO_DOUBLE:  # Its input may have zones.
             self._factor, operand = operand.parameters[0], operand.inputs[0]
-        elif self._is_double:
-            self._factor = 0
+        elif self._is_double:  # The words of both signs would not fit one digit.
+            self._shift = _DROPPED_DOUBLE_BIT_COUNT
         is_stored = operand.opcode == Opcode.LOAD and not operand.search and operand.parameters[0] >= 0
         self._column_index = operand.parameters[0] if is_stored else None
+        operand = shift_operand(operand, self._shift) if self._shift else operand
         if not order.is_descending:
             bounds = -operand.maximum, -operand.minimum
             operand = Operand(Opcode.ADD, (operand, operand), (-1, 0), "BIGINT", *bounds, operand.is_nullable)
@@ -230,12 +233,12 @@ class _Digit:
             string = pa.scalar(value, pa.large_binary())
             is_exact = pc.equal(self._strings, string).true_count > 0
             word = self._sign * pc.less(self._strings, string).true_count
-        elif isinstance(value, float) and self._factor:
+        elif isinstance(value, float) and not self._shift:
             word, is_exact = math.floor(self._sign * value * self._factor), False
         elif isinstance(value, float):
             words = encode_words(pa.array([value]))
             assert words is not None
-            word = self._sign * int(words[0]) - 1  # -0.0 and 0.0 tie, and have adjacent words.
+            word = self._sign * (int(words[0]) >> self._shift) - 1  # -0.0 and 0.0 tie, and are adjacent.
         else:
             word = self._sign * value
         return min(max(word, low), high + 1) + 1 - low, is_exact and low <= word <= high
@@ -245,7 +248,9 @@ class _Digit:
         selection, ranked = plan.passes[0].selection, self.ranked
         if self._column_index is None:
             return np.full(len(selection.blocks), ranked.domain_size - 1)
-        best_words = self._sign * selection.read_zones(self._column_index)[int(self._sign > 0)]
+        best_words = self._sign * (
+            selection.read_zones(self._column_index)[int(self._sign > 0)] >> self._shift
+        )
         return best_words.clip(ranked.minimum - 1, ranked.maximum) - (ranked.minimum - 1)
 
 

@@ -1,12 +1,15 @@
 """The operators with which `candidates` refers to groups. A group's hash is the same on every shard."""
 
+import functools
 from collections.abc import Sequence
 
 import numpy as np
+import pyarrow as pa
 
+from crossfeed.columnar.arrays import get_validity, is_variable_width
 from crossfeed.columnar.hashing import hash_columns
 from crossfeed.model.types import get_carried_type
-from crossfeed.serving.scan.kernel import HASH_BIT_COUNT, Opcode, build_word_set
+from crossfeed.serving.scan.kernel import HASH_BIT_COUNT, Opcode, build_word_set, hash_words
 from crossfeed.serving.scan.operands import (
     Operand,
     UnsupportedError,
@@ -15,7 +18,7 @@ from crossfeed.serving.scan.operands import (
     shift_operand,
 )
 from crossfeed.serving.scan.requests import Call, Operator, Value
-from crossfeed.serving.store.words import NULL_WORD
+from crossfeed.serving.store.words import NULL_WORD, Words, encode_words
 
 _TEMPLATE = "error('only the scan kernel has this operator')"
 
@@ -35,6 +38,14 @@ def build_hash_test(keys: Sequence[Value], hashes: bytes, is_negated: bool = Fal
 
 def build_positive_part(value: Value, sql_type: str) -> Call:
     return Call(_TEMPLATE, (value,), "POSITIVE_PART", sql_type=sql_type)
+
+
+def compute_hashes(keys: Sequence[pa.Array]) -> Words:
+    """Return `build_hash` of each row, for keys for which the kernel has compiled that."""
+    inputs = [_hash_strings(key) if is_variable_width(key.type) else encode_words(key) for key in keys]
+    first, *others = (words for words in inputs if words is not None)
+    assert len(others) + 1 == len(keys)
+    return functools.reduce(hash_words, others or [first], first)
 
 
 def apply_kernel_operator(call: Call, operands: Sequence[Operand]) -> Operand:
@@ -65,5 +76,10 @@ def _build_hash_input(key: Operand) -> Operand:
         raise UnsupportedError
     if key.dictionary is None or key.sql_type not in ("VARCHAR", "BLOB"):
         return decode_operand(key)
-    hashes = (hash_columns([key.dictionary]) >> np.uint64(2)).view(np.int64)
-    return build_gather(key, 0, np.append(NULL_WORD, hashes), "BIGINT")
+    return build_gather(key, 0, np.append(NULL_WORD, _hash_strings(key.dictionary)), "BIGINT")
+
+
+def _hash_strings(strings: pa.Array) -> Words:
+    return np.where(
+        get_validity(strings), (hash_columns([strings]) >> np.uint64(2)).view(np.int64), NULL_WORD
+    )

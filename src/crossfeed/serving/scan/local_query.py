@@ -112,14 +112,15 @@ class LocalQuery(PlanRunner):
         return self._search_groups(request, self._versions[request.view_name], self._time_zone, 1)
 
     def _list_candidates(self, request: CandidateRequest) -> pa.Array | None:
-        def read_groups(sketch: ScanRequest) -> list[pa.Array] | None:
-            return self._read_columns(sql) if (sql := self._run_scan(sketch)) else None
-
-        final_step, self._final_step = self._final_step, None  # A sketch is not that step's result.
         try:
-            return list_candidates(request, self.shard_count, self._open_scan, read_groups)
+            return list_candidates(request, self.shard_count, self._open_scan, self._read_groups)
         except UnsupportedError:
             return None
+
+    def _read_groups(self, request: ScanRequest) -> list[pa.Array] | None:
+        final_step, self._final_step = self._final_step, None  # Its LIMIT does not apply to these groups.
+        try:
+            return self._read_columns(sql) if (sql := self._run_scan(request)) else None
         finally:
             self._final_step = final_step
 

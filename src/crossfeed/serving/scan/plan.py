@@ -118,7 +118,7 @@ class ScanPlan:
             max(selection.max_row_count, table_row_count),
         )
         self.filters = [
-            Filter(self.compiler.compile_value(value), *bounds) for value, *bounds in ranges.values()
+            Filter(self.compiler.compile_value(value), low, high) for value, low, high in ranges.values()
         ]
         self.residual_indexes = [
             index

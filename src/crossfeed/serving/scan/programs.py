@@ -58,14 +58,14 @@ class Program:
             if operand.opcode == Opcode.LOAD and operand.dimension_index is None and not keeps_most_rows:
                 self.add_instruction(Opcode.SKIP_INSIDE, (), (low, high))
             self.add_instruction(Opcode.MASK if keeps_most_rows else Opcode.FILTER, [operand], (low, high))
-            if not keeps_most_rows:
-                self._valid_results.clear()
 
     def add_instruction(
         self, opcode: Opcode, inputs: Sequence[Operand] = (), parameters: tuple[int, int] = (0, 0)
     ) -> int:
         """Return the instruction's index."""
         self._instructions.append(_Instruction(opcode, list(map(self.add_operand, inputs)), parameters))
+        if opcode in (Opcode.FILTER, Opcode.COMPACT):  # These may change which rows the registers have.
+            self._valid_results.clear()
         return len(self._instructions) - 1
 
     def add_operand(self, operand: Operand) -> int:

@@ -228,7 +228,8 @@ def restrict_to_top_rows(plan: ScanPlan, top: TopRows, residuals: Sequence[Value
         if pa.types.is_floating(get_arrow_type(operand.sql_type)):
             threshold = max(threshold - 1, -MAX_WORD)  # -0.0 and 0.0 tie, and have adjacent words.
         passes[0].selection = selection.filter_blocks(best_words >= threshold)
-        plan.filters.insert(0, Filter(operand, *sorted((sign * threshold, sign * MAX_WORD))))
+        low, high = sorted((sign * threshold, sign * MAX_WORD))
+        plan.filters.insert(0, Filter(operand, low, high))
 
 
 def _read_words(plan: ScanPlan, value: Value, residuals: Sequence[Value]) -> Iterator[Words]:

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable, Collection, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 
 import duckdb
@@ -158,6 +158,17 @@ class ShardedQuery(PlanRunner):
             return None
         return get_array(spool.read_table(), "c0")
 
+    def _read_groups(self, request: ScanRequest) -> list[pa.Array] | None:
+        with suppress(UnsupportedError, StepDeclinedError):
+            if prepared := self._prepare_scan(request):
+                spool = self._gather_rows(request.view_name, prepared[0], request.kind)
+                if self._fits_in_memory(_MERGE_MEMORY_FACTOR * spool.byte_count):
+                    return _restore_columns(spool.read_table(), prepared[1])
+        return None
+
+    def _fits_in_memory(self, byte_count: float) -> bool:
+        return byte_count <= self._context.database.query_limits.memory_bytes
+
     def _run_scan(self, request: ScanRequest) -> str | None:
         try:
             if not (prepared := self._prepare_scan(request)):
@@ -228,14 +239,14 @@ class ShardedQuery(PlanRunner):
             return spool.small_table
         has_only_sets = summarized and all(call.is_distinct for call in summarized)
         byte_count = spool.byte_count * (_UNION_MEMORY_FACTOR if has_only_sets else _MERGE_MEMORY_FACTOR)
-        if byte_count > self._context.database.query_limits.memory_bytes:
+        if not self._fits_in_memory(byte_count):
             if summarized:
                 raise UnsupportedError
             return None
         rows = spool.read_table()
         rows = (_merge_summaries(request, types, rows) if summarized else rows).combine_chunks()
         if request.top and self.shortcuts.searches_top_groups and len(rows) > _MIN_RANKED_ROW_COUNT:
-            columns = evaluate_values(_restore_types(types), combine_batches(rows.to_batches(), rows.schema))
+            columns = _restore_columns(rows, types)
             if columns and (ranking := rank_groups(request, columns)):
                 return rows.filter(ranking.is_kept)
         return rows
@@ -300,6 +311,10 @@ class ShardedQuery(PlanRunner):
 
 def _restore_types(types: Sequence[str]) -> list[Value]:
     return [build_cast(build_result_column(index), name) for index, name in enumerate(types)]
+
+
+def _restore_columns(rows: pa.Table, types: Sequence[str]) -> list[pa.Array] | None:
+    return evaluate_values(_restore_types(types), combine_batches(rows.to_batches(), rows.schema))
 
 
 def _merge_summaries(request: ScanRequest, types: list[str], rows: pa.Table) -> pa.Table:

@@ -19,6 +19,7 @@ from crossfeed.serving.scan.kernel.opcodes import (
     Counter,
     Opcode,
 )
+from crossfeed.serving.scan.kernel.scalars import hash_words
 from crossfeed.serving.scan.kernel.selection import count_bits
 from crossfeed.serving.scan.kernel.states import merge_states, rehash_groups
 from crossfeed.serving.scan.kernel.word_sets import add_bits, build_word_set
@@ -35,6 +36,7 @@ __all__ = [
     "add_bits",
     "build_word_set",
     "count_bits",
+    "hash_words",
     "merge_states",
     "rehash_groups",
     "run_program",

@@ -1,4 +1,4 @@
-"""The loop over blocks and instructions.
+"""The loop over blocks and their instructions.
 
 Numba's cache does not notice that it inlines the other modules. Delete `__pycache__` after an edit of one.
 """

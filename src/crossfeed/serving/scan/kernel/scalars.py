@@ -28,6 +28,22 @@ def _to_word(value: float) -> Any:
     return bits ^ ((bits >> 63) & MAX_WORD)
 
 
+@numba.njit(inline="always")
+def _hash_pair(a: int, b: int) -> Any:
+    first, second = np.uint64(a ^ (a >> 32)), np.uint64(b ^ (b >> 32))
+    state = first * np.uint64(0x9E3779B97F4A7C15) + second * np.uint64(0xBF58476D1CE4E5BA)
+    return state >> np.uint64(64 - HASH_BIT_COUNT)
+
+
+@numba.njit(cache=True, nogil=True)
+def hash_words(a: np.ndarray, b: np.ndarray) -> np.ndarray:
+    """Return the results of `Opcode.HASH`."""
+    hashes = np.empty(len(a), np.int64)
+    for row in range(len(a)):
+        hashes[row] = _hash_pair(a[row], b[row])
+    return hashes
+
+
 @numba.njit(error_model="numpy")
 def _divide(opcode: int, out: Any, a: Any, b: Any, p: int, count: int) -> None:
     if opcode == Opcode.DIVIDE:
@@ -122,9 +138,7 @@ def compute_words(opcode: int, out: Any, a: Any, b: Any, c: Any, p: int, q: int,
             out[row] = a[row] * p + (max(b[row], q) - q)
     elif opcode == Opcode.HASH:
         for row in range(count):
-            first, second = np.uint64(a[row] ^ (a[row] >> 32)), np.uint64(b[row] ^ (b[row] >> 32))
-            state = first * np.uint64(0x9E3779B97F4A7C15) + second * np.uint64(0xBF58476D1CE4E5BA)
-            out[row] = state >> np.uint64(64 - HASH_BIT_COUNT)
+            out[row] = _hash_pair(a[row], b[row])
     else:
         for row in range(count):
             if_true, if_false = b[row], c[row]
