@@ -17,6 +17,7 @@ from collections.abc import Iterator
 import numpy as np
 import pyarrow as pa
 
+from crossfeed.model.concurrency import prefetch_items
 from crossfeed.model.errors import LogGapError
 from crossfeed.sources.postgres.client.connection import LONG_TIMEOUT_SECONDS, ConnectionPool
 from crossfeed.sources.postgres.client.transactions import fetch_snapshot
@@ -75,17 +76,11 @@ class OpenTransaction:
             yield LogPart(
                 Messages.from_bytes(struct.pack(">cQqI", b"B", commit_lsn, commit_time, self._xid)), None
             )
-            for messages in self._read_pieces():
-                pairs = _read_xids_and_oids(messages)
-                is_kept = np.where(
-                    messages.kinds == RELATION,
-                    np.isin(pairs & 0xFFFFFFFF, changed_oids),
-                    ~np.isin(pairs >> 32 & 0xFFFFFFFF, aborted_xids),
-                )
-                # Unlike an ordinary message, each has an xid after its type.
-                yield LogPart(
-                    Messages(messages.data, messages.starts + 4, messages.ends, messages.kinds)[is_kept], None
-                )
+            # A thread decompresses the next piece while the caller decodes this one.
+            yield from prefetch_items(
+                LogPart(_select_committed(messages, changed_oids, aborted_xids), None)
+                for messages in self._read_pieces()
+            )
         relations = []
         for oid, (sequence_number, message) in self._last_relations.items():
             if sequence_number > relation_sequence_numbers.get(oid, -1):
@@ -113,6 +108,16 @@ class OpenTransaction:
             )
         if self._unwritten:
             yield Messages.concatenate(self._unwritten)
+
+
+def _select_committed(messages: Messages, changed_oids: Integers, aborted_xids: list[int]) -> Messages:
+    """Return ordinary messages, which have no xid after their type."""
+    is_kept = np.ones(len(messages), np.bool_)
+    if aborted_xids:
+        is_kept = ~np.isin(messages.read_uint32(slice(None), 0), aborted_xids)
+    relations = np.flatnonzero(messages.kinds == RELATION)
+    is_kept[relations] = np.isin(messages.read_uint32(relations, 4), changed_oids)
+    return Messages(messages.data, messages.starts + 4, messages.ends, messages.kinds)[is_kept]
 
 
 def _read_xids_and_oids(messages: Messages) -> Integers:
