@@ -1,5 +1,7 @@
 # What limits a backlog and a large transaction
 
+> Superseded in part by [the server's time](backlog-server-time.md).
+
 Supersedes in part: [reading the log](log-reading.md)
 
 **Problem.** Ten minutes of log at 40,000 changes/s took 92 s in one run on an overloaded machine, although four copies of the slot already decoded ranges. The target is 40 s, or 640,000 changes/s.

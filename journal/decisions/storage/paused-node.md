@@ -21,6 +21,8 @@ acknowledges whatever fits its buffer of 8 MB. An object's share for one drive i
 
 Coordinators write and read one byte at each endpoint every 2 s, as exporters did for their tables. The second failure in a row is followed by a write of 32 MB, and so are the 8th, 32nd and 128th.
 
+With the timeout alone, `crossfeed fault-test pause:minio:90` then had a lag of 34.6 s, in one run on one machine at 5,700 changes/s. MinIO took no small write for about 26 s of that.
+
 | Option | Why not |
 |---|---|
 | Every process sends the large write when its own request is slow | 400 processes would send 50 GB to a store that may only be overloaded |

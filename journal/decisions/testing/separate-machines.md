@@ -1,5 +1,7 @@
 # Faults on separate machines
 
+> Superseded in part by [one paused node of MinIO](../storage/paused-node.md).
+
 ## Problem
 
 One machine cannot lose power or skew a clock, and its object store shares idle cores with everything else.

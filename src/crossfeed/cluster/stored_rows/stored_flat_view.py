@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 import pyarrow as pa
 
 from crossfeed.engine.flat_view import FlatView
+from crossfeed.model.concurrency import prefetch_items
 from crossfeed.model.deltas import Delta
 from crossfeed.model.partitions import ALL_PARTITIONS, PARTITION_COLUMN
 from crossfeed.model.stored_view import StoredRelation, StoredView
@@ -54,7 +55,7 @@ class StoredFlatView:
 
     def _load_relations(self, relations: Sequence[StoredRelation], layers: Sequence[Layer]) -> None:
         for relation in set(relations):
-            for rows in self._fold_layers(relation, layers).read_all_rows():
+            for rows in prefetch_items(self._fold_layers(relation, layers).read_all_rows()):
                 self._flat_view.relations[relation.name].load_rows(rows)
 
     def _fold_layers(self, relation: StoredRelation, layers: Sequence[Layer]) -> LayerFold:

@@ -24,6 +24,7 @@ from crossfeed.cluster.worker.segment_reader import SegmentReader
 from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.distribution.routing import Channel, Received, Round
 from crossfeed.model.changes import Changes, add_null_columns, concatenate_changes
+from crossfeed.model.concurrency import prefetch_items
 from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, TransientError
 from crossfeed.model.partitions import split_partitions
@@ -273,7 +274,7 @@ class Replica:
         self._clear()
         try:
             for name, fold in self._fold_layers(layers):
-                for rows in fold.read_all_rows():
+                for rows in prefetch_items(fold.read_all_rows()):
                     self._dataflow.relations[name].load_rows(rows)
         except CrossfeedError:
             self._clear()
