@@ -78,6 +78,7 @@ class SourceCatalog:
         self._config = config
         self._pipeline_id = pipeline_id
         self._descriptions: dict[tuple[str, tuple[str, ...]], TableDescription] = {}
+        self._profiles: dict[TableSchema, list[TableProfile]] = {}
         self._table_errors: dict[tuple[str, tuple[str, ...]], TransientError] = {}
         self._source_errors: dict[str, TransientError | None] = {}
 
@@ -126,7 +127,9 @@ class SourceCatalog:
         """Return the row count of a mirror's table, and the profile that holds for all of its shards."""
         table = replace(mirror.table, predicate=mirror.predicate)
         row_count = max(self.describe_table(table.source, name_parts).estimated_row_count, 0)
-        shards = self._query_shards(table.source, lambda source: source.profile_table(table))
+        if table not in self._profiles:
+            self._profiles[table] = self._query_shards(table.source, lambda item: item.profile_table(table))
+        shards = self._profiles[table]
         profile = TableProfile(
             statistics.fmean(item.row_size for item in shards),
             statistics.fmean(item.selectivity for item in shards),
