@@ -1,5 +1,6 @@
 """Chooses the published mirrors from which a new build is copied, instead of being scanned."""
 
+from collections import defaultdict
 from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from crossfeed.config.pipeline import Config
 from crossfeed.model.cell_errors import get_value_column_name
 from crossfeed.model.plan import Mirror
 from crossfeed.planner.access import choose_first_paths
+from crossfeed.planner.cost_model import CostModel
 from crossfeed.storage.records import (
     OriginBuild,
     ViewDefinition,
@@ -82,6 +84,24 @@ def add_origin_builds(
     return replace(definition, origin_builds=origin_builds)
 
 
+def _list_cheaper_scans(config: Config, views: Iterable[ViewDefinition]) -> set[str]:
+    """Return the labels of the tables whose partial mirrors in `views` together cost a scan or more.
+
+    Views share the scan of one predicate, but each makes its own lookups.
+    """
+    shares: dict[str, dict[object, float]] = defaultdict(dict)
+    for view in views:
+        for mirror in view.plan.mirrors:
+            estimate, source = view.get_estimate(mirror), config.sources.get(mirror.table.source)
+            if source and estimate.path != "mirror":
+                model = CostModel(mirror, estimate, source)
+                share = model.estimate_load_cost(estimate.path) / (model.estimate_load_cost("mirror") or 1)
+                shares[mirror.table.label][view.name if estimate.path == "lookup" else mirror.predicate] = (
+                    share
+                )
+    return {label for label, items in shares.items() if sum(items.values()) >= 1}
+
+
 def choose_origins(
     config: Config,
     added: Collection[ViewDefinition],
@@ -106,10 +126,13 @@ def choose_origins(
         return replace(definition, plan=plan, estimates=estimates, origin_builds=origin_builds)
 
     # Builds that start together share their scans.
+    separate = [choose_for_build(item, set()) for item in added]
     scanned_tables = {
         mirror.table.label
-        for definition in (choose_for_build(item, set()) for item in added)
+        for definition in separate
         for mirror in definition.plan.mirrors
         if definition.get_estimate(mirror).path == "mirror" and definition.get_scanned_table(mirror)
     }
+    newest = {item.name: item for item in (*existing, *separate) if not item.is_removed}
+    scanned_tables |= _list_cheaper_scans(config, newest.values())
     return [choose_for_build(definition, scanned_tables) for definition in added]

@@ -9,7 +9,7 @@ from crossfeed.cluster.coordinator.steps.version_planner import VersionPlanner
 from crossfeed.cluster.runtime.node import RepeatedErrorLog
 from crossfeed.cluster.transport.messages import ViewReport
 from crossfeed.storage.group_record import GroupRecord
-from crossfeed.storage.records import ViewDefinition
+from crossfeed.storage.records import ViewDefinition, ViewRecord
 
 NO_WORKER_CAUSE = "no worker is running"
 LOADING_WORKERS_CAUSE = "workers are loading the view"
@@ -22,6 +22,7 @@ class GroupReporter:
         self._builds = builds
         self._planner = planner
         self._views: list[tuple[ViewDefinition, str | None]] = []
+        self._progress: dict[int, str] = {}  # By mirror set, within one call of `publish_reports`.
         self._logs: dict[int, RepeatedErrorLog] = {}
 
     def set_definitions(self, definitions: Mapping[int, ViewDefinition]) -> None:
@@ -31,6 +32,7 @@ class GroupReporter:
 
     def publish_reports(self, record: GroupRecord, error: str | None, stop_causes: Mapping[int, str]) -> None:
         """`error` stops the whole group, and `stop_causes` are by build."""
+        self._progress.clear()
         reports = [
             self._create_report(record, view, stop_causes.get(view.build) or error, plan_error)
             for view, plan_error in self._views
@@ -64,14 +66,22 @@ class GroupReporter:
 
     def _describe_progress(self, group: GroupRecord, view: ViewDefinition) -> str:
         for build in sorted(view.mirror_sets):
-            mirror_set, record = self._planner.mirror_sets.get(build), group.mirror_sets[build]
-            if mirror_set is None:
-                return "starting"
-            if not mirror_set.has_all_reports():
-                return "; ".join(filter(None, ["starting", mirror_set.find_wait()]))
-            if record.version is None:
-                progress = mirror_set.create_scheduler().describe_progress(record)
-                return "; ".join(filter(None, [progress, mirror_set.find_wait()]))
+            if build not in self._progress:
+                self._progress[build] = self._describe_load(group.mirror_sets[build])
+            if self._progress[build]:
+                return self._progress[build]
         if not group.fills.keys().isdisjoint(view.fill_builds):
             return "computing the view from the mirrors of its group"
         return "applying the changes made during the backfill"
+
+    def _describe_load(self, record: ViewRecord) -> str:
+        """Return "" for a mirror set that is loaded."""
+        if (mirror_set := self._planner.mirror_sets.get(record.build)) is None:
+            return "starting"
+        if not mirror_set.has_all_reports():
+            progress = "starting"
+        elif record.version is None:
+            progress = mirror_set.create_scheduler().describe_progress(record)
+        else:
+            return ""
+        return "; ".join(filter(None, [progress, mirror_set.find_wait()]))
