@@ -148,6 +148,7 @@ class Scheduler:
         self._definition = definition
         self.captures = captures
         self._segments = segments
+        self._mirrors: dict[str, list[Mirror]] = {}
         self.group_limits: GroupLimits | None = None
 
     def create_schedule(
@@ -181,8 +182,14 @@ class Scheduler:
         )
         return next(filter(None, errors), None)
 
+    def _get_mirrors(self, shard_id: ShardId) -> list[Mirror]:
+        """Return `ViewDefinition.get_captured_mirrors`, which a version needs for each shard."""
+        if (mirrors := self._mirrors.get(source := shard_id.source)) is None:
+            mirrors = self._mirrors[source] = self._definition.get_captured_mirrors(ShardId(source, 0))
+        return [mirror for mirror in mirrors if shard_id.shard < mirror.shard_count]
+
     def _list_table_names(self, shard_id: ShardId) -> list[str]:
-        return [mirror.table.name for mirror in self._definition.get_captured_mirrors(shard_id)]
+        return [mirror.table.name for mirror in self._get_mirrors(shard_id)]
 
     def find_unfinished_logs(self, record: ViewRecord) -> list[ShardId]:
         """Return the shards that have segments after the cursors of `record`."""
@@ -263,7 +270,7 @@ class Scheduler:
             return {}
         return {
             mirror.name: start
-            for mirror in self._definition.get_captured_mirrors(shard_id)
+            for mirror in self._get_mirrors(shard_id)
             if (start := find_replay_start(record, mirror, shard_id, self.captures[shard_id]))
         }
 
@@ -271,7 +278,7 @@ class Scheduler:
         offsets = [
             start.exact_from for start in self._find_starts(record, shard_id).values() if start.exact_from
         ]
-        return max(offsets) if len(offsets) == len(self._definition.get_captured_mirrors(shard_id)) else None
+        return max(offsets) if len(offsets) == len(self._get_mirrors(shard_id)) else None
 
     def _create_first_cursor(self, shard_id: ShardId, starts: Mapping[str, ReplayStart]) -> Cursor:
         first = min(starts.values(), key=lambda start: (start.position.log_offset, start.sequence))
@@ -334,7 +341,7 @@ class Scheduler:
         chunks = [read for group in schedule.steps[0].groups for read in group]
         previewed_sequences = dict(record.previewed_sequences)
         for shard_id, capture in self.captures.items():
-            mirrors = self._definition.get_captured_mirrors(shard_id)
+            mirrors = self._get_mirrors(shard_id)
             keyless_names = {mirror.name for mirror in mirrors if not mirror.table.primary_key}
             channels = {(mirror.name, shard_id.shard) for mirror in mirrors}
             group = [read for read in chunks if read[0] in channels]
@@ -371,16 +378,16 @@ class Scheduler:
         share = min(group_size, 2 * step_size // max(1, log_count))
         limits = _CONSOLIDATED_LIMITS if is_consolidated else _Limits(share, _MAX_SEGMENTS_PER_VERSION)
         self._prefetch_segments(record)
+        is_replaying = record.version is None or bool(record.repair_causes)
         for cursor in record.cursors:
-            if cursor.shard_id.key in record.repair_causes:
+            if is_replaying and cursor.shard_id.key in record.repair_causes:
                 reads, advanced = self._read_repair(record, cursor, limits)
             elif cursor.shard_id.source in held_sources:
                 reads, advanced = [], cursor
             else:
-                starts = self._find_starts(record, cursor.shard_id)
-                reads, advanced = self._read_log(
-                    cursor, starts, limits, self._find_lookup_offset(record, cursor)
-                )
+                starts = self._find_starts(record, cursor.shard_id) if is_replaying else {}
+                lookup_offset = self._find_lookup_offset(record, cursor) if record.partial_mirrors else None
+                reads, advanced = self._read_log(cursor, starts, limits, lookup_offset)
             cursors.append(advanced)
             for index, group in enumerate(_split_reads(reads, group_size)):
                 if index == len(steps):
@@ -394,7 +401,7 @@ class Scheduler:
         history_start, checkpoint = self._history_starts.get(shard_id), self.captures[shard_id].checkpoint
         if record.version is None or not history_start or history_start <= cursor.position.log_offset:
             return None
-        needs_lookups = any(map(record.needs_lookups, self._definition.get_captured_mirrors(shard_id)))
+        needs_lookups = any(map(record.needs_lookups, self._get_mirrors(shard_id)))
         return checkpoint.position.log_offset if checkpoint and needs_lookups else None
 
     def _prefetch_segments(self, record: ViewRecord) -> None:
@@ -402,15 +409,16 @@ class Scheduler:
         names = [
             log.get_name(sequence)
             for cursor in record.cursors
-            if cursor.shard_id.key not in record.repair_causes
             for log in [self.captures[cursor.shard_id].log]
+            if cursor.sequence < log.next_sequence
+            and not (record.repair_causes and cursor.shard_id.key in record.repair_causes)
             for sequence in range(cursor.sequence, log.next_sequence)[:_PREFETCHED_SEGMENT_COUNT]
         ]
         self._segments.prefetch_headers(names)
 
     def _read_repair(self, record: ViewRecord, cursor: Cursor, limits: _Limits) -> tuple[list[Read], Cursor]:
         shard_id, differences = cursor.shard_id, []
-        for mirror in self._definition.get_captured_mirrors(shard_id):
+        for mirror in self._get_mirrors(shard_id):
             if not record.is_in_repair(shard_id, mirror.table.name):
                 continue
             backfill = self.find_backfill(record, mirror, shard_id)
@@ -435,13 +443,11 @@ class Scheduler:
     ) -> tuple[list[Read], Cursor]:
         """Return the parts after `cursor`, and the cursor after them. `minimum_offset` overrides `limits`."""
         shard_id, capture = cursor.shard_id, self.captures[cursor.shard_id]
-        first_sequences = [
-            (mirror, starts[mirror.name].sequence if mirror.name in starts else 0)
-            for mirror in self._definition.get_captured_mirrors(shard_id)
-        ]
-        group = self.group_limits
-        names = group.table_names[shard_id.source] if group else self._list_table_names(shard_id)
-        minimum_offset = max(minimum_offset or (0, 0), find_corrected_offset(capture, names))
+        mirrors, group = self._get_mirrors(shard_id), self.group_limits
+        names = group.table_names[shard_id.source] if group else [mirror.table.name for mirror in mirrors]
+        minimum_offset = minimum_offset or (0, 0)
+        if capture.corrected_offsets:
+            minimum_offset = max(minimum_offset, find_corrected_offset(capture, names))
         aligned_at = math.inf if group is None or group.aligned_at is None else group.aligned_at
         if cursor.complete_at >= aligned_at and cursor.position.log_offset > minimum_offset:
             return [], cursor
@@ -449,10 +455,12 @@ class Scheduler:
         size = 0
         for sequence in range(cursor.sequence, capture.log.next_sequence):
             segment = self._segments.read_header(capture.log.get_name(sequence))
-            for mirror, first_sequence in first_sequences:
-                if sequence >= first_sequence and (part := segment.parts.get(mirror.table.name)):
+            for mirror in mirrors:
+                part, start = segment.parts.get(mirror.table.name), starts.get(mirror.name)
+                if part and (start is None or sequence >= start.sequence):
                     reads.append(((mirror.name, shard_id.shard), part))
-            size += sum(part.decoded_size for name, part in segment.parts.items() if name in names)
+            for name, part in segment.parts.items():
+                size += part.decoded_size if name in names else 0
             is_full = size >= limits.size or sequence - cursor.sequence >= limits.segment_count
             is_full |= segment.complete_at >= aligned_at
             # Several segments can end at one position, so only a later one proves that all have been read.
@@ -469,13 +477,15 @@ class Scheduler:
     def _create_cursor(
         self, shard_id: ShardId, sequence: int, position: Position, complete_at: float
     ) -> Cursor:
-        # An origin build's position can be older than the capture of the build's other tables.
-        names = {mirror.table.name for mirror in self._definition.get_captured_mirrors(shard_id)}
-        text = position.format_for_tables(names & position.table_texts.keys())
+        text = position.text
+        if position.table_texts:
+            # An origin build's position can be older than the capture of the build's other tables.
+            text = position.format_for_tables(position.table_texts.keys() & self._list_table_names(shard_id))
         cause = self.captures[shard_id].unknown_lag_cause
         return Cursor(shard_id, sequence, position, text, complete_at, cause)
 
 
 def _advance_time(previous: float, reported: float, now: float) -> float:
     """Return the later time, or 0. One after `now` came from another clock, and would hide all lag."""
-    return max((item for item in (previous, reported) if item <= now + _MAX_CLOCK_ERROR), default=0.0)
+    limit = now + _MAX_CLOCK_ERROR
+    return max(previous if previous <= limit else 0.0, reported if reported <= limit else 0.0)
