@@ -118,6 +118,7 @@ class ClusterConfig(Section):
         version_interval_seconds: The shortest time between two versions of a view.
         hot_key_rows: The rows from which those of one join key are spread over all workers, where a table is
             partitioned by that key (journal/decisions/engine/hot-keys.md).
+        min_rows_per_range: In a large cluster, views are split into fewer ranges than there are workers.
         step_memory_bytes: The size from which a worker processes the rows of a step in batches.
     """
 
@@ -131,6 +132,7 @@ class ClusterConfig(Section):
     shrink_delay_seconds: float = Field(default=300.0, ge=0)
     version_interval_seconds: float = Field(default=_DEFAULT_VERSION_INTERVAL, ge=0.01, le=30)
     hot_key_rows: int = Field(default=100_000, ge=1, le=10**12)
+    min_rows_per_range: int = Field(default=1_000_000, ge=1, le=10**12)
     step_memory_bytes: int = Field(default=DEFAULT_STEP_MEMORY_BYTES, ge=64 << 10, le=8 << 30)
 
     @model_validator(mode="after")

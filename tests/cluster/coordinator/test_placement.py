@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.placement import (
     FailureDomain,
+    get_range_limit,
     get_single_range_limit,
     is_resize_useful,
     place_ranges,
@@ -139,3 +140,27 @@ def test_builds_with_one_range_are_balanced_and_stay_where_they_have_run():
 def test_only_small_views_among_many_get_one_range():
     assert get_single_range_limit([10] * 8, 4) < 0
     assert 10**6 <= get_single_range_limit([10**9, *[10**6] * 20], 4) < 10**9 / 8
+
+
+def test_small_view_beside_a_large_one_gets_one_range_only_in_a_large_cluster():
+    assert get_single_range_limit([10**9, 10**5], 16) < 10**5 <= get_single_range_limit([10**9, 10**5], 128)
+    assert get_single_range_limit([10**5], 128) < 10**5
+
+
+def test_range_count_follows_the_data_within_a_factor_of_two(monkeypatch):
+    monkeypatch.setattr("crossfeed.cluster.coordinator.nodes.worker_pool._GROW_DELAY", 0.0)
+
+    async def list_range_counts(group_lists):
+        membership, counts = Membership(100, 1, 0.0), []
+        for port in range(100):
+            membership.handle_message(
+                Mock(closed=asyncio.Event()), WorkerHello(Address("127.0.0.1", port), [])
+            )
+        for groups in group_lists:
+            membership.range_limit = get_range_limit(groups, 1000)
+            membership.refresh()
+            counts.append(len({holders[0] for holders in membership.placement}))
+        return counts
+
+    group_lists = [[(10, 1)], [(30_000, 1)], [(20_000, 4)], [(25_000, 1)], [(10**6, 1)], [(20_000, 1)]]
+    assert asyncio.run(list_range_counts(group_lists)) == [16, 16, 40, 40, 100, 20]

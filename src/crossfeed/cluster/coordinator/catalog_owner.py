@@ -43,6 +43,8 @@ from crossfeed.storage.records import CATALOG_KEY, Catalog, ShardId, ViewSnapsho
 
 _POLL_INTERVAL = 0.2
 _RETRY_DELAY = 3.0
+_MAX_CHECK_SHARE = 0.01
+"""The share of time that checks of all builds may take while no view changes its phase."""
 _logger = logging.getLogger(__name__)
 
 
@@ -59,6 +61,7 @@ class CatalogOwner:
         config = watcher.adopt_definitions(views.catalog.applied)
         if (catalog := add_stored_views(assign_position_scopes(views.catalog, config))) != views.catalog:
             self._record.write(catalog)  # After an upgrade. A pending build must not open without its scopes.
+        self._checked_phases: object = None
         self._first_request = self._create_first_request()
 
     @property
@@ -77,7 +80,7 @@ class CatalogOwner:
                 self.catalog, {group: item.store.record for group, item in builds.maintainers.items()}
             )
 
-        tried_inputs, retry_at = None, 0.0
+        tried_inputs, retry_at, check_at = None, 0.0, 0.0
         while True:
             if any(
                 item.catalog_revision > self.revision for item in builds.membership.deferred_reports.values()
@@ -117,7 +120,11 @@ class CatalogOwner:
             ]
             inputs = (request_revision, self._watcher.file_config)
             is_due = inputs != tried_inputs or time.monotonic() >= retry_at
-            needs_plans = self._lacks_builds(views := get_views()) or find_outgrown_builds(views)
+            pruned, needs_plans = self.catalog, False
+            if (started_at := time.monotonic()) >= check_at or self._has_new_phases(builds):
+                needs_plans = self._lacks_builds(views := get_views()) or bool(find_outgrown_builds(views))
+                pruned, check_at = prune_catalog(views), started_at
+                check_at += 0.0 if needs_plans else (time.monotonic() - started_at) / _MAX_CHECK_SHARE
             if is_due and (request or self._first_request or blocked_shards or needs_plans):
                 async with builds.catalog_lock:
                     previous = self.catalog
@@ -127,10 +134,17 @@ class CatalogOwner:
                     if self.catalog is not previous:
                         await handle_change()
                 tried_inputs, retry_at = inputs, time.monotonic() + _RETRY_DELAY
-            elif (pruned := prune_catalog(get_views())) != self.catalog:
+            elif pruned != self.catalog:
                 await asyncio.to_thread(self._record.write, pruned)
                 await handle_change()
             await wait_for_event(builds.membership.statements.is_filled, _POLL_INTERVAL)
+
+    def _has_new_phases(self, builds: Builds) -> bool:
+        """Return whether the catalog or the phase of a view has changed since the last call."""
+        records = [item.store.record for item in builds.maintainers.values()]
+        phases = [(item.plan_revision, list(map(type, item.outputs.values()))) for item in records]
+        previous, self._checked_phases = self._checked_phases, (self.revision, phases)
+        return previous != self._checked_phases
 
     def _create_first_request(self) -> DefinitionRequest | None:
         """Return this node's definitions if the pipeline has none, unless its builds came from others."""

@@ -145,7 +145,7 @@ class _ActiveCoordinator:
         metadata = self._storage.metadata
         assert isinstance(metadata, TwoPhaseMetadataStore)
         while True:
-            self._builds.update_single_range_limit()
+            self._builds.update_range_limits()
             self._builds.metadata_error = self._lease.get_renewal_error() or metadata.object_store_error
             groups = list(self._builds.maintainers)
             for start in range(0, len(groups) or 1, _REPORTS_PER_INTERVAL):

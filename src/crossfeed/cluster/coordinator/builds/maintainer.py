@@ -48,7 +48,14 @@ from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import LogOffset
 from crossfeed.storage.group_record import Building, Frozen, GroupRecord
 from crossfeed.storage.metadata_store import HistoryCopyError
-from crossfeed.storage.records import ShardId, ViewRecord, get_view_key, list_shards, read_log_ends
+from crossfeed.storage.records import (
+    ShardId,
+    ViewDefinition,
+    ViewRecord,
+    get_view_key,
+    list_shards,
+    read_log_ends,
+)
 
 _IDLE_CHECK_INTERVAL = 0.25
 _TRANSIENT_RETRY_DELAY = 0.1
@@ -107,13 +114,14 @@ class GroupMaintainer:
             self._replicas.close()
 
     def count_mirrored_rows(self) -> int:
-        return sum(
-            sum(size.row_count for size in record.mirror_sizes.values())
-            if (record := self._latest.mirror_sets.get(build)) and record.version
-            else sum(estimate.row_count for estimate in definition.estimates.values())
-            for build, definition in self.definitions.items()
-            if not definition.imports
-        )
+        def count_set_rows(definition: ViewDefinition) -> int:
+            record = self._latest.mirror_sets.get(definition.build)
+            stored_count = sum(size.row_count for size in record.mirror_sizes.values()) if record else 0
+            if record and record.version:
+                return stored_count
+            return max(stored_count, sum(estimate.row_count for estimate in definition.estimates.values()))
+
+        return sum(count_set_rows(item) for item in self.definitions.values() if not item.imports)
 
     def publish_reports(self, min_interval: float = 0.0) -> None:
         """Do nothing if the last reports are under `min_interval` seconds old."""

@@ -16,6 +16,8 @@ _CANDIDATE_COUNT = 64
 _MAX_PARTITIONED_VIEW_COUNT = 8
 _SMALL_VIEW_ROW_COUNT = 1_000_000
 _VIEWS_PER_WORKER = 4
+_MIN_RANGE_LIMIT = 16
+"""Up to this many workers, each gets a range however small the data is."""
 
 
 class FailureDomain(NamedTuple):
@@ -61,14 +63,31 @@ def is_resize_useful(range_count: int, worker_count: int) -> bool:
     return busiest_share * worker_count >= _MIN_RESIZE_GAIN
 
 
+def get_range_limit(groups: Iterable[tuple[int, int]], min_rows_per_range: int) -> int:
+    """Return how many ranges are worth their fixed cost. `groups` has each one's mirrored rows and views.
+
+    Views of one group share most of their work: twenty cost about four times as much as one.
+    """
+    row_count = sum(row_count * math.sqrt(view_count) for row_count, view_count in groups)
+    return max(_MIN_RANGE_LIMIT, int(row_count / min_rows_per_range))
+
+
+def fit_range_count(range_count: int, worker_count: int, range_limit: int) -> int:
+    """Return the count for a cluster with more workers than `range_limit`, which changes with the data."""
+    return (
+        range_count if range_limit / 2 <= range_count <= min(2 * range_limit, worker_count) else range_limit
+    )
+
+
 def get_single_range_limit(row_counts: Collection[int], range_count: int) -> float:
     """Return the rows up to which a view runs on one worker, among views with `row_counts`.
 
     Each range adds a fixed cost to every version, and many views occupy all workers without being split.
     """
-    if len(row_counts) <= _MAX_PARTITIONED_VIEW_COUNT:
-        return -1
-    return max(_SMALL_VIEW_ROW_COUNT, sum(row_counts) / (_VIEWS_PER_WORKER * range_count))
+    share = sum(row_counts) / (_VIEWS_PER_WORKER * range_count)
+    if len(row_counts) > _MAX_PARTITIONED_VIEW_COUNT:
+        return max(_SMALL_VIEW_ROW_COUNT, share)
+    return min(_SMALL_VIEW_ROW_COUNT, share) if range_count > _MIN_RANGE_LIMIT else -1
 
 
 def place_ranges(

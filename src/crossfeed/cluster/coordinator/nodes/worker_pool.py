@@ -5,7 +5,12 @@ import logging
 import time
 from dataclasses import dataclass, field
 
-from crossfeed.cluster.coordinator.nodes.placement import FailureDomain, is_resize_useful, place_ranges
+from crossfeed.cluster.coordinator.nodes.placement import (
+    FailureDomain,
+    fit_range_count,
+    is_resize_useful,
+    place_ranges,
+)
 from crossfeed.cluster.transport.connection import Connection
 from crossfeed.cluster.transport.messages import (
     HandoverDone,
@@ -59,6 +64,7 @@ class WorkerPool:
 
     Attributes:
         range_count: The number of ranges that views should have. It follows the number of workers.
+        range_limit: The number that the data needs, if there is a view.
         next_change: Is set, and then replaced, when a node or a replica has news.
         replica_loads: The replicas, of all views, whose rows are being loaded.
     """
@@ -66,6 +72,7 @@ class WorkerPool:
     def __init__(self, range_count: int, standby_count: int, shrink_delay: float) -> None:
         self._node_states: dict[Connection, NodeState] = {}
         self.range_count = range_count
+        self.range_limit: int | None = None
         self.workers: list[Worker] = []
         self.replica_loads: set[tuple[Worker, ReplicaId]] = set()
         self._standby_count = standby_count
@@ -204,7 +211,11 @@ class WorkerPool:
             self._usable_workers = usable
             self._balanced_counts.clear()
         delay = _GROW_DELAY if worker_count > self.range_count else self._shrink_delay
-        if stable_seconds >= delay and not stopping and is_resize_useful(self.range_count, worker_count):
+        if stable_seconds < delay or stopping:
+            return
+        if self.range_limit is not None and self.range_limit < worker_count:
+            self.range_count = fit_range_count(self.range_count, worker_count, self.range_limit)
+        elif is_resize_useful(self.range_count, worker_count):
             self.range_count = worker_count
 
     def _add_worker(self, connection: Connection, hello: WorkerHello) -> None:
