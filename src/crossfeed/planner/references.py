@@ -1,7 +1,9 @@
 """What a view reads, and the text that identifies its definition. Neither needs a source's catalog."""
 
-from collections.abc import Iterator, Mapping
+import functools
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
+from typing import TypeVar
 
 from crossfeed.model.dialects import PostgresSql, TranslatedSql
 from crossfeed.model.errors import ConfigError
@@ -19,6 +21,10 @@ from crossfeed.planner.syntax import (
     iterate_nodes,
     name_view_in_errors,
 )
+
+ValueT = TypeVar("ValueT")
+_TablePaths = tuple[tuple[str, ...], ...]
+_MAX_SUMMARY_COUNT = 4096
 
 
 @dataclass(frozen=True)
@@ -39,15 +45,13 @@ class References:
 
 def find_references(view_name: str, view_sql: Mapping[str, str]) -> References:
     """Return the references of `view_name`. Raises `ConfigError` for a cycle or an unsupported construct."""
-    queries = parse_views(view_name, view_sql, get_empty_sandbox())
+    summaries = _walk_views(view_name, view_sql, _summarize_query)
     lines = [
-        ("" if name == view_name else f"{quote_identifier(name)}: ") + _normalize_sql(view_sql[name], query)
-        for name, query in queries.items()
+        ("" if name == view_name else f"{quote_identifier(name)}: ") + text
+        for name, (text, _) in summaries.items()
     ]
-    paths = [path for query in queries.values() for path in _find_table_paths(query, frozenset())]
-    return References(
-        "\n".join(lines), frozenset((p[0], tuple(p[1:])) for p in paths if len(p) > 1), frozenset(queries)
-    )
+    tables = frozenset((p[0], p[1:]) for _, paths in summaries.values() for p in paths if len(p) > 1)
+    return References("\n".join(lines), tables, frozenset(summaries))
 
 
 def parse_views(view_name: str, view_sql: Mapping[str, str], sandbox: Sandbox) -> dict[str, Node]:
@@ -55,28 +59,46 @@ def parse_views(view_name: str, view_sql: Mapping[str, str], sandbox: Sandbox) -
 
     The query of a `PostgresSql` has only its tables, and cannot be bound until `translate_views` has run.
     """
-    queries: dict[str, Node] = {}
+    parsed = _walk_views(view_name, view_sql, lambda sql: _parse_query(sql, sandbox))
+    return {name: query for name, (query, _) in parsed.items()}
 
-    def parse_view(name: str, readers: tuple[str, ...]) -> None:
+
+def _walk_views(
+    view_name: str, view_sql: Mapping[str, str], parse_sql: Callable[[str], tuple[ValueT, _TablePaths]]
+) -> dict[str, tuple[ValueT, _TablePaths]]:
+    results: dict[str, tuple[ValueT, _TablePaths]] = {}
+
+    def visit_view(name: str, readers: tuple[str, ...]) -> None:
         if name in readers:
             cycle = " -> ".join((*readers[readers.index(name) :], name))
             raise ConfigError(f"views read each other in a cycle: {cycle}")
-        if name in queries:
+        if name in results:
             return
         with name_view_in_errors(name):
-            sql = view_sql[name]
-            query = sandbox.parse_query(_build_table_list(sql) if isinstance(sql, PostgresSql) else sql)
-            remove_final_order(query)
-            check_query(query)
-            if not isinstance(sql, PostgresSql | TranslatedSql):
-                widen_float_types(query, sql)
-            for path in _find_table_paths(query, frozenset()):
+            result = parse_sql(view_sql[name])
+            for path in result[1]:
                 if len(path) == 1:
-                    parse_view(find_view_name(path[0], view_sql), (*readers, name))
-        queries[name] = query
+                    visit_view(find_view_name(path[0], view_sql), (*readers, name))
+        results[name] = result
 
-    parse_view(view_name, ())
-    return queries
+    visit_view(view_name, ())
+    return results
+
+
+def _parse_query(sql: str, sandbox: Sandbox) -> tuple[Node, _TablePaths]:
+    query = sandbox.parse_query(_build_table_list(sql) if isinstance(sql, PostgresSql) else sql)
+    remove_final_order(query)
+    check_query(query)
+    if not isinstance(sql, PostgresSql | TranslatedSql):
+        widen_float_types(query, sql)
+    return query, tuple(map(tuple, _find_table_paths(query, frozenset())))
+
+
+@functools.lru_cache(_MAX_SUMMARY_COUNT, typed=True)
+def _summarize_query(sql: str) -> tuple[str, _TablePaths]:
+    """Each change of the definitions needs the references of all views, and so each text many times."""
+    query, paths = _parse_query(sql, get_empty_sandbox())
+    return _normalize_sql(sql, query), paths
 
 
 def _build_table_list(sql: PostgresSql) -> str:
