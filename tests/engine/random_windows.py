@@ -135,6 +135,31 @@ def generate_band_view(random, has_ties):
     )
 
 
+def generate_range_view(random, has_ties):
+    names = random.choice([["n", "d", "wide", "tiny", "k"], ["n", "k", "id"], ["day", "moment"]])
+    value_table, range_table = random.sample("ab", 2)
+    offset = "INTERVAL 2 DAY" if "day" in names else random.choice(["1", "0.3", "7"])
+    value, low, high = f"{value_table}.{random.choice(names)}", *random.sample(names, 2)
+    low, high = f"{range_table}.{low}", f"{range_table}.{high}"
+    condition = random.choice(
+        [
+            f"{value} BETWEEN {low} AND {high}",
+            f"{value} > {low} - {offset} AND {high} + {offset} >= {value} AND a.k <> b.k",
+            f"{low} <= {value} AND {value} < coalesce({high}, {low}) AND b.tiny < 9",
+        ]
+    )
+    kind = random.choice(["", "LEFT", "FULL"])
+    return random.choice(
+        [
+            f"SELECT a.id, b.id AS x FROM db.a {kind} JOIN db.b ON {condition}",
+            f"SELECT a.id, b.id AS x, d.n FROM db.a JOIN db.b c ON c.id = a.n {kind} JOIN db.b "
+            f"ON {condition} JOIN db.a d ON d.id = b.k",
+            f"SELECT a.id, (SELECT sum(b.d) FROM db.b WHERE {condition}) AS x FROM db.a",
+            f"SELECT a.id FROM db.a WHERE EXISTS (FROM db.b WHERE {condition})",
+        ]
+    )
+
+
 def _generate_order(random):
     names = random.sample(list(COLUMNS), random.choice([1, 1, 1, 2]))
     return [(name, random.choice(["", "DESC", "NULLS FIRST", "DESC NULLS FIRST"])) for name in names]

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from crossfeed.planner.logical import Band
 from crossfeed.planner.sandbox import Sandbox
-from crossfeed.planner.scalar import Scalar
+from crossfeed.planner.scalar import Scalar, compose_scalar
 from crossfeed.planner.syntax import Node
 
 TIME_TYPES = ("DATE", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE")
@@ -16,6 +16,9 @@ MAX_INTERVAL_SECONDS = (
 )
 """The most that the interval `$1` moves a time, with 31 days for a month. NULL if a part is negative."""
 
+MAX_INTEGER = 2**61
+
+_MAX_ROUNDED_INTEGER = 2**49
 _NUMBER_PATTERN = re.compile(r"U?(TINYINT|SMALLINT|INTEGER|BIGINT)|DECIMAL\(\d+,\d+\)")
 
 
@@ -36,6 +39,26 @@ def find_bands(condition: Node, bind_node: Callable[[Node], Scalar], sandbox: Sa
         if is_measurable and all(value.variables and not value.is_fallible for value in (lesser, greater)):
             bands.append(Band(lesser, greater, first + second))
     return tuple(bands)
+
+
+def convert_to_integer(value: Scalar, scale: int = 0) -> Scalar:
+    """Return `value` in seconds, or in units of its decimal place `scale`, with an error of less than 1.
+
+    Values are clamped, which keeps their order and increases no distance.
+    """
+    limit = MAX_INTEGER
+    if value.type in TIME_TYPES:
+        infinity = compose_scalar("DOUBLE", "CASE WHEN ", value, " > 'epoch' THEN 1e30 ELSE -1e30 END")
+        number = compose_scalar("DOUBLE", "coalesce(epoch(", value, "), ", infinity, ")")
+    elif scale:
+        number, limit = (
+            compose_scalar("DOUBLE", "CAST(", value, f" AS DOUBLE) * 1e{scale}"),
+            _MAX_ROUNDED_INTEGER,
+        )
+    else:
+        number = compose_scalar("HUGEINT", "CAST(", value, " AS HUGEINT)")
+    clamped = compose_scalar("BIGINT", "CAST(least(greatest(", number, f", {-limit}), {limit}) AS BIGINT)")
+    return compose_scalar("BIGINT", "CASE WHEN ", value, " IS NOT NULL THEN ", clamped, " END")
 
 
 def _split_offset(node: Node, bind_node: Callable[[Node], Scalar], sandbox: Sandbox) -> tuple[Scalar, int]:

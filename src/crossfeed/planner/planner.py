@@ -21,6 +21,7 @@ from crossfeed.planner.rules.aggregate_below_dimensions import aggregate_below_d
 from crossfeed.planner.rules.bind_dimensions_late import bind_dimensions_late
 from crossfeed.planner.rules.bucket_band_joins import bucket_band_joins
 from crossfeed.planner.rules.detach_left_dimensions import detach_left_dimensions
+from crossfeed.planner.rules.index_range_joins import index_range_joins
 from crossfeed.planner.rules.join_clock import join_clock
 from crossfeed.planner.rules.limit_row_numbers import limit_row_numbers
 from crossfeed.planner.rules.merge_dimensions import merge_dimensions
@@ -32,7 +33,7 @@ from crossfeed.planner.scalar import Scalar, cast_scalar
 from crossfeed.planner.syntax import build_refusal, name_view_in_errors
 
 _FILTER_RULES = (push_down_conditions, limit_row_numbers)
-_JOIN_RULES = (bucket_band_joins, detach_left_dimensions, order_joins)
+_JOIN_RULES = (bucket_band_joins, index_range_joins, detach_left_dimensions, order_joins)
 _PLAN_RULES = (merge_dimensions, bind_dimensions_late)
 # These remove stored rows that a semijoin could refer to, so they do not apply to a stored plan.
 _STATE_RULES = (stream_stable_stages, aggregate_below_dimensions)

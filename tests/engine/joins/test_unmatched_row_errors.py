@@ -114,10 +114,7 @@ def test_key_guard_does_not_read_an_error_cell_in_an_untaken_branch(value):
     assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
 
 
-@pytest.mark.parametrize(
-    "has_buckets",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the bucket is a join key"))],
-)
+@pytest.mark.parametrize("has_buckets", [False, True])
 @pytest.mark.parametrize("table_name", ["o", "i"])
 def test_error_cell_in_a_band_does_not_block_without_a_match(table_name, has_buckets, monkeypatch):
     monkeypatch.setattr(bucket_band_joins, "IS_ENABLED", has_buckets)

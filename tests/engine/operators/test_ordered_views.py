@@ -14,7 +14,7 @@ from crossfeed.engine.operators import group_summary, window
 from crossfeed.engine.ordering import ordered_index
 from crossfeed.model.changes import Changes
 from crossfeed.model.types import SourceType
-from crossfeed.planner.rules import bucket_band_joins
+from crossfeed.planner.rules import bucket_band_joins, index_range_joins
 from tests.engine import test_groups
 from tests.engine.literal_tables import LiteralTables, count_view_rows
 from tests.engine.operators.test_operators import SEED_COUNT, check_through_faults, read_views
@@ -25,6 +25,7 @@ from tests.engine.random_windows import (
     ChangingTables,
     generate_as_of_view,
     generate_band_view,
+    generate_range_view,
     generate_window_view,
 )
 from tests.engine.reference import assert_verification_passes
@@ -54,7 +55,9 @@ def test_view_is_exact_through_rollbacks_and_resizes(seed, title, tmp_path):
     assert_verification_passes(cluster, view.view_sql, view.describe_table, view.read_rows, tmp_path)
 
 
-@pytest.mark.parametrize("generate_view", [generate_window_view, generate_as_of_view, generate_band_view])
+@pytest.mark.parametrize(
+    "generate_view", [generate_window_view, generate_as_of_view, generate_band_view, generate_range_view]
+)
 @pytest.mark.parametrize("seed", range(15 * SEED_COUNT))
 def test_random_view_is_exact_at_every_version(seed, generate_view, tmp_path):
     """With ties, the reference is `verify`, which gives DuckDB the same tie breaker."""
@@ -131,20 +134,42 @@ def test_latest_row_under_a_comparison_of_casts(query, condition):
     assert count_view_rows(tables.load_view(sql)) == tables.compute_expected_rows(sql)
 
 
-@pytest.mark.parametrize("is_enabled", [True, False])
-def test_band_join_tests_only_nearby_pairs(is_enabled, monkeypatch):
-    monkeypatch.setattr(bucket_band_joins, "IS_ENABLED", is_enabled)
-    days = "CASE range WHEN 0 THEN 'infinity' WHEN 1 THEN '-infinity' ELSE DATE '1969-09-01' + range::INT END"
-    tables = LiteralTables(t=("id BIGINT; day DATE", 300, f"SELECT range, {days} FROM range(300)"))
-    sql = "SELECT a.id, b.id AS x FROM db.t a JOIN db.t b ON b.day BETWEEN a.day - 1 AND a.day + 1"
-    pair_counts, iterate_matches = [], JoinIndex.iterate_matches
+@pytest.fixture
+def pair_counts(monkeypatch):
+    """The sizes of the batches of pairs that joins have found."""
+    counts, iterate_matches = [], JoinIndex.iterate_matches
 
     def count_pairs(*arguments):
         for rows, slots in iterate_matches(*arguments):
-            pair_counts.append(len(rows))
+            counts.append(len(rows))
             yield rows, slots
 
     monkeypatch.setattr(JoinIndex, "iterate_matches", count_pairs)
+    return counts
+
+
+@pytest.mark.parametrize("is_enabled", [True, False])
+@pytest.mark.parametrize("kind", ["", "LEFT"])
+def test_range_join_tests_only_nearby_pairs(kind, is_enabled, pair_counts, monkeypatch):
+    monkeypatch.setattr(index_range_joins, "MIN_ROW_COUNT", 100 if is_enabled else 10**6)
+    rows = (
+        "SELECT range, (range - 500) * 1000 AS low, if(range = 7, 9e18::BIGINT, low + range) FROM range(1000)"
+    )
+    tables = LiteralTables(t=("id BIGINT; low BIGINT; high BIGINT", 1000, rows))
+    sql = f"SELECT a.id, b.id AS x FROM db.t a {kind} JOIN db.t b ON a.high - 9 BETWEEN b.low AND b.high"
+    assert count_view_rows(tables.load_view(sql)) == tables.compute_expected_rows(sql)
+    assert 0 < sum(pair_counts) <= 40 * 1000 if is_enabled else sum(pair_counts) >= 1000**2
+
+
+@pytest.mark.parametrize("is_enabled", [True, False])
+@pytest.mark.parametrize("keys", ["", "b.k = a.k AND"])
+def test_band_join_tests_only_nearby_pairs(keys, is_enabled, pair_counts, monkeypatch):
+    monkeypatch.setattr(bucket_band_joins, "IS_ENABLED", is_enabled)
+    days = "CASE range WHEN 0 THEN 'infinity' WHEN 1 THEN '-infinity' ELSE DATE '1969-09-01' + range::INT END"
+    tables = LiteralTables(
+        t=("id BIGINT; day DATE; k INTEGER", 300, f"SELECT range, {days}, 0 FROM range(300)")
+    )
+    sql = f"SELECT a.id, b.id AS x FROM db.t a JOIN db.t b ON {keys} b.day BETWEEN a.day - 1 AND a.day + 1"
     assert count_view_rows(tables.load_view(sql)) == tables.compute_expected_rows(sql)
     assert 0 < sum(pair_counts) <= 10 * 300 if is_enabled else sum(pair_counts) >= 300**2
 

@@ -1,15 +1,16 @@
 """Gives a join whose sides are within a constant distance of each other an equality on buckets.
 
-    |x - y| <= d   implies   bucket(x) IN (bucket(y - d), bucket(y + d))   if buckets are at least 2d wide
+    |x - y| <= d   implies   bucket(x) - bucket(y - d) IN (0, 1)   if buckets are at least 2d wide
 
-The rows of `y` are stored once for each of those buckets, so a changed row meets only the rows near it, and
-the rows of one large key are spread over the workers. The conditions stay, so the buckets only save work.
+The rows of `y` are stored once for each of those buckets, so a changed row meets only the rows near it. The
+conditions stay, so the buckets only save work. If the join has an equality of its own, the buckets count as
+fallible, which makes them `Join.pruning_columns`: an error in one then matters only for a row with a match.
 """
 
 from collections.abc import Sequence
 from dataclasses import replace
 
-from crossfeed.planner.bands import TIME_TYPES
+from crossfeed.planner.bands import MAX_INTEGER, convert_to_integer
 from crossfeed.planner.clauses.derived import build_equalities, build_unnest
 from crossfeed.planner.logical import Block, Derived, LeftJoin, LogicalView, Predicate, Scan, rewrite_blocks
 from crossfeed.planner.scalar import Scalar, Variable, compose_scalar
@@ -17,7 +18,6 @@ from crossfeed.planner.scalar import Scalar, Variable, compose_scalar
 IS_ENABLED = True
 """Without it, all pairs are tested. Tests compare the two."""
 
-_MAX_UNIT = 2**61
 _ROUNDING_MARGIN = 2
 
 
@@ -36,7 +36,7 @@ def _rewrite_block(block: Block) -> Block:
         filters = [
             p for p in predicates if variables >= {*p.condition.variables} and not p.condition.is_fallible
         ]
-        others = {v for other in block.scans if other is not scan for v in other.variables.values()}
+        others = [set(other.variables.values()) for other in block.scans if other is not scan]
         if result := _add_buckets(Block((scan,), tuple(filters)), predicates, others):
             rows, equality = result
             # The bands are dropped, so that the other side gets no buckets too.
@@ -54,50 +54,53 @@ def _rewrite_block(block: Block) -> Block:
 def _rewrite_left_join(join: LeftJoin) -> LeftJoin:
     right = _rewrite_block(join.right)
     variables = {variable for item in join.predicates for variable in item.condition.variables}
-    if result := _add_buckets(right, join.predicates, variables - right.variables):
+    if result := _add_buckets(right, join.predicates, [variables - right.variables]):
         return replace(join, right=Block(result[:1]), predicates=(*join.predicates, result[1]))
     return replace(join, right=right)
 
 
 def _add_buckets(
-    right: Block, predicates: Sequence[Predicate], left: set[Variable]
+    right: Block, predicates: Sequence[Predicate], left: Sequence[set[Variable]]
 ) -> tuple[Scan | Derived, Predicate] | None:
-    """Return `right` with its buckets, and their equality with those of a value over the variables `left`."""
+    """Return `right` with its buckets, and their equality with those of a value over the variables `left`.
+
+    Each set of `left` is joined as a whole.
+    """
+    left_variables = set().union(*left)
     variables, bands = right.variables, [band for predicate in predicates for band in predicate.bands]
     keys = {key.variable for predicate in predicates for key in predicate.keys or ()}
     if len(right.scans) == 1 and keys >= set(right.scans[0].primary_key) > set():
         return None  # A left row has few matches anyway.
     for upper in bands:
-        if not (left.issuperset(upper.lesser.variables) and variables.issuperset(upper.greater.variables)):
+        if not (
+            left_variables.issuperset(upper.lesser.variables)
+            and variables.issuperset(upper.greater.variables)
+        ):
             continue
         for lower in (item for item in bands if (item.lesser, item.greater) == (upper.greater, upper.lesser)):
-            if (distance := max(upper.distance, lower.distance) + _ROUNDING_MARGIN) >= _MAX_UNIT // 2:
+            if (distance := max(upper.distance, lower.distance) + _ROUNDING_MARGIN) >= MAX_INTEGER // 2:
                 continue
-            first, last, own = (
-                _compute_bucket(value, offset, 2 * distance)
-                for value, offset in (
-                    (upper.greater, -distance),
-                    (upper.greater, distance),
-                    (upper.lesser, 0),
-                )
-            )
-            bucket = Variable("bucket", "BIGINT")
-            buckets = compose_scalar("BIGINT[]", "generate_series(", first, ", ", last, ")")
-            rows = build_unnest(right, buckets, bucket, keeps_empty=False, computed={})
-            return rows, build_equalities([(own, Scalar.from_variable(bucket))], Block((rows,)))[0]
+            number = Variable("bucket_number", "BIGINT")
+            rows = build_unnest(right, Scalar(("[0, 1]",), "INTEGER[]"), number, False, {})
+            first = _compute_bucket(upper.greater, -distance, 2 * distance)
+            own = _compute_bucket(upper.lesser, 0, 2 * distance)
+            bucket = compose_scalar("BIGINT", "(", first, " + ", Scalar.from_variable(number), ")")
+            own_variables = next((item for item in left if item.issuperset(upper.lesser.variables)), set())
+            if any(_has_keys(predicate, own_variables, variables) for predicate in predicates):
+                own, bucket = (replace(key, is_fallible=True, fails_rarely=True) for key in (own, bucket))
+            return rows, build_equalities([(own, bucket)], Block((rows,)))[0]
     return None
 
 
+def _has_keys(predicate: Predicate, left: set[Variable], right: set[Variable]) -> bool:
+    """Return whether `predicate` is an infallible equality between the two sides."""
+    pairs = (
+        [predicate.keys, predicate.keys[::-1]]
+        if predicate.keys and not predicate.condition.is_fallible
+        else []
+    )
+    return any(left.issuperset(a.variables) and right.issuperset(b.variables) for a, b in pairs)
+
+
 def _compute_bucket(value: Scalar, offset: int, width: int) -> Scalar:
-    """The unit is the second for a time. Values are clamped, which increases no distance."""
-    if value.type in TIME_TYPES:
-        infinity = compose_scalar("DOUBLE", "CASE WHEN ", value, " > 'epoch' THEN 1e30 ELSE -1e30 END")
-        number = compose_scalar("DOUBLE", "coalesce(epoch(", value, "), ", infinity, ")")
-    else:
-        number = compose_scalar("HUGEINT", "CAST(", value, " AS HUGEINT)")
-    clamped = compose_scalar(
-        "BIGINT", "CAST(least(greatest(", number, f", {-_MAX_UNIT}), {_MAX_UNIT}) AS BIGINT)"
-    )
-    return compose_scalar(
-        "BIGINT", "CASE WHEN ", value, " IS NOT NULL THEN (", clamped, f" + {offset}) // {width} END"
-    )
+    return compose_scalar("BIGINT", "((", convert_to_integer(value), f" + {offset}) // {width})")
