@@ -5,7 +5,9 @@ entries and ranks. An update merges the changes into the pages that they touch, 
 which is about a hundredth of the entries.
 """
 
+import gc
 import mmap
+from contextlib import suppress
 
 import numba
 import numpy as np
@@ -13,12 +15,17 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from crossfeed.columnar.arrays import Indexes
+from crossfeed.columnar.intrinsics import get_address, prefetch_line
 from crossfeed.engine.ordering.sorting import sort_columns
 
 Entries = NDArray[np.uint64]
 """One row of words for each entry. Entries compare word by word."""
 
 PAGE_CAPACITY = 128
+_SEARCH_STEP_COUNT = PAGE_CAPACITY.bit_length()
+_CONCURRENT_SEARCH_COUNT = 32
+_SCANNED_PAGE_COUNT = 32
+_MIN_HUGE_PAGE_POOL_SIZE = 16 << 20
 
 
 @numba.njit(cache=True, nogil=True, inline="always")
@@ -27,6 +34,14 @@ def _is_less(left: np.ndarray, left_row: int, right: np.ndarray, right_row: int)
     while word < left.shape[1] - 1 and left[left_row, word] == right[right_row, word]:
         word += 1
     return bool(left[left_row, word] < right[right_row, word])
+
+
+@numba.njit(cache=True, nogil=True, inline="always")
+def _is_equal(left: np.ndarray, left_row: int, right: np.ndarray, right_row: int) -> bool:
+    difference = np.uint64(0)
+    for word in range(left.shape[1]):
+        difference |= left[left_row, word] ^ right[right_row, word]
+    return bool(difference == 0)
 
 
 @numba.njit(cache=True, nogil=True, inline="always")
@@ -58,27 +73,66 @@ def _find_lower_bound(
 def _find_ranks(
     pool: np.ndarray, offsets: np.ndarray, first_entries: np.ndarray, ranks: np.ndarray, keys: np.ndarray
 ) -> np.ndarray:
-    """Each search starts from the previous result, since `keys` are mostly sorted."""
-    results, page, pool_row = np.zeros(len(keys), np.int64), -1, 0
+    """The search for a page starts from the previous one, since `keys` are mostly sorted.
+
+    The searches within pages take turns, and each prefetches its next entry, so their cache misses overlap.
+    """
+    results, page = np.zeros(len(keys), np.int64), -1
+    rows, starts, ends, bases = np.empty((4, _CONCURRENT_SEARCH_COUNT), np.int64)
+    address, entry_size = get_address(pool), 8 * pool.shape[1]
+    is_repeated, row = np.zeros(len(keys), np.bool_), 0
+    while row < len(keys):
+        count = 0
+        while row < len(keys) and count < _CONCURRENT_SEARCH_COUNT:
+            is_repeated[row] = row > 0 and _is_equal(keys, row - 1, keys, row)
+            if not is_repeated[row]:
+                page = _find_lower_bound(first_entries, 0, len(offsets), page + 1, keys, row) - 1
+                if page >= 0:
+                    start, end = offsets[page], offsets[page] + ranks[page + 1] - ranks[page]
+                    rows[count], starts[count], ends[count], bases[count] = (
+                        row,
+                        start,
+                        end,
+                        ranks[page] - start,
+                    )
+                    prefetch_line(address + ((start + end) >> 1) * entry_size)
+                    count += 1
+            row += 1
+        for _ in range(_SEARCH_STEP_COUNT):
+            for index in range(count):
+                start, end = starts[index], ends[index]
+                if start < end:
+                    middle = (start + end) >> 1
+                    is_less = _is_less(pool, middle, keys, rows[index])
+                    start, end = (middle + 1, end) if is_less else (start, middle)
+                    starts[index], ends[index] = start, end
+                    prefetch_line(address + ((start + end) >> 1) * entry_size)
+        for index in range(count):
+            results[rows[index]] = bases[index] + starts[index]
     for row in range(len(keys)):
-        previous_page, page = page, _find_lower_bound(first_entries, 0, len(offsets), page + 1, keys, row) - 1
-        if page >= 0:
-            start, end = offsets[page], offsets[page] + ranks[page + 1] - ranks[page]
-            pool_row = _find_lower_bound(
-                pool, start, end, pool_row if page == previous_page else 0, keys, row
-            )
-            results[row] = ranks[page] + pool_row - start
+        if is_repeated[row]:
+            results[row] = results[row - 1]
     return results
 
 
 @numba.njit(cache=True, nogil=True)
-def _find_pool_rows(offsets: np.ndarray, first_ranks: np.ndarray, ranks: np.ndarray) -> np.ndarray:
+def _read_entries(
+    pool: np.ndarray, offsets: np.ndarray, first_ranks: np.ndarray, ranks: np.ndarray
+) -> np.ndarray:
     rows, page = np.empty(len(ranks), np.int64), 0
     for index, rank in enumerate(ranks):
-        if not first_ranks[page] <= rank < first_ranks[page + 1]:
+        if rank < first_ranks[page] or rank >= first_ranks[min(page + _SCANNED_PAGE_COUNT, len(offsets))]:
             page = np.searchsorted(first_ranks, rank, side="right") - 1
+        while rank >= first_ranks[page + 1]:
+            page += 1
         rows[index] = offsets[page] + rank - first_ranks[page]
-    return rows
+    entries = np.empty((len(ranks), pool.shape[1]), np.uint64)
+    for index, row in enumerate(rows):
+        prefetch_line(
+            get_address(pool) + rows[min(index + _CONCURRENT_SEARCH_COUNT, len(rows) - 1)] * pool.strides[0]
+        )
+        _copy_entry(pool, row, entries, index)
+    return entries
 
 
 @numba.njit(cache=True, nogil=True)
@@ -194,7 +248,7 @@ class OrderedIndex:
         return _find_ranks(self._pool, self._offsets, self._first_entries, self._first_ranks, keys)
 
     def read_entries(self, ranks: Indexes) -> Entries:
-        return self._pool.take(_find_pool_rows(self._offsets, self._first_ranks, ranks), axis=0)
+        return _read_entries(self._pool, self._offsets, self._first_ranks, ranks)
 
     def _reserve_pages(self, page_count: int) -> None:
         """The free pages are a stack with the new ones at its bottom, so those stay untouched memory."""
@@ -205,9 +259,15 @@ class OrderedIndex:
         del self._pool  # A mapping cannot move while an array uses it.
         try:
             self._memory.resize(8 * size * word_count)
+        except BufferError:  # Numba's compiler leaves the arguments of a first call in reference cycles.
+            gc.collect()
+            self._memory.resize(8 * size * word_count)
         finally:
             words = np.frombuffer(self._memory, np.uint64, len(self._memory) // 8 // word_count * word_count)
             self._pool = words.reshape(-1, word_count)
+        if self._pool.nbytes >= _MIN_HUGE_PAGE_POOL_SIZE:
+            with suppress(OSError):  # The kernel may have no transparent huge pages.
+                self._memory.madvise(mmap.MADV_HUGEPAGE)
         added = np.arange(old_size, size, self._capacity)[::-1]
         free = np.concatenate([added, self._free_offsets[: self._free_count]])
         self._free_count = len(free)
