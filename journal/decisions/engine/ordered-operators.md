@@ -75,3 +75,20 @@ One whole pipeline ran `lag` on 10M rows with a partition of 3M, at 33,000 chang
 - The right table of an as-of join was backfilled last, so each of its chunks matched all later left rows again. A run with 10M rows
   did not finish within its timeout, which left it about three minutes. The left table is now loaded last, and the run takes 3.3 us
   for each loaded row and 9.5 for each change, against 10.8 at 1M rows.
+
+## Searches that overlap their cache misses
+
+`benchmarks/operator_cpu.py lag` spent 33% of its time in `_find_ranks` at 1M rows, and 44% at 10M. Nanoseconds for each of 25,000 sorted keys of 32 bytes, in an index of 10M,
+on a machine with a load of 60 to 100:
+
+| Change | Search | Read by rank | Update |
+|---|---|---|---|
+| Before | 1,590 | 171 | 2,030 |
+| 32 searches take turns, each with a prefetch | 480 | 95 | 2,030 |
+| Huge pages too | 250 | 48 | 1,720 |
+| Updates in place with `memmove`, instead of a merge. Not kept | 270 | 46 | 1,550 |
+| Pages of 64 entries too. Not kept | 500 | 87 | 1,230 |
+
+`_nrt=False` changed nothing. An update reads and writes a cold page of 3 kB, whichever way it does so.
+
+RESULTS

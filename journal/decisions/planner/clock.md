@@ -36,4 +36,5 @@ Coarseness needs no inference: a clock-only part is a stage of one row that canc
 ## What is left
 
 Each test stores two copies of its rows, so three buckets of one column store six. One operator with several thresholds would store two.
-`now() - t` in a select list rewrites nothing, but the check that it cannot fail visits every row at each tick.
+`now() - t` in a select list rewrote nothing, but the check that it cannot fail visited every row at each tick, so `planner/safety.py` now bounds differences of
+times. Other functions of a row and the time, such as `age(now(), t)`, are still checked row by row.

@@ -16,6 +16,7 @@ from crossfeed.model.plan import Binding, Expression, InputColumn, Plan
 from crossfeed.model.schema import Column
 from crossfeed.model.sql_functions import get_function_traits
 from crossfeed.model.types import get_carried_type
+from crossfeed.planner.bands import TIME_TYPES
 from crossfeed.planner.sandbox import Sandbox, build_empty_query, get_empty_sandbox
 from crossfeed.planner.syntax import Node, iterate_children, iterate_nodes
 
@@ -24,6 +25,9 @@ _UNBOUNDED = "'inf'::DOUBLE"
 _LIMITS = {"TINYINT": 2.0**7, "SMALLINT": 2.0**15, "INTEGER": 2.0**31, "BIGINT": 2.0**63, "HUGEINT": 2.0**127}
 _LIMITS |= {f"U{name}": 0.0 for name in _LIMITS} | {"FLOAT": 1e38, "DOUBLE": math.inf}
 _TOTAL_OPERATORS = ("operator_cast", "operator_is_null", "operator_is_not_null")
+_UNIT_FUNCTIONS = ("date_diff", "datediff", "date_part", "datepart")
+_UNITS = ("year", "month", "week", "day", "hour", "minute", "second")
+_MAX_EPOCH_SECONDS = 1e12
 _ROUNDING_MARGIN = 0.999
 _ROUNDING_FUNCTIONS = {"abs", "ceil", "ceiling", "floor", "round", "trunc"}
 
@@ -102,7 +106,7 @@ class _Analysis:
             for operand in operands:
                 self._bound_node(operand)
         elif name != "operator_try":
-            return self._bound_arithmetic(name, operands, sql_type)
+            return self._bound_duration(name, operands) or self._bound_arithmetic(name, operands, sql_type)
         elif not all(
             get_function_traits(item.get("function_name", "+")).failure in ("never", "caught")
             for item in iterate_nodes(node)
@@ -119,6 +123,29 @@ class _Analysis:
             if (common_type := self._sandbox.find_comparison_type(own_type, other_type)) is None:
                 raise _UnknownOperatorError
             self._bound_cast(node, common_type)
+
+    def _bound_duration(self, name: str, operands: Sequence[Node]) -> str | None:
+        """Bound the difference of two times, or a part of one, in units of a second or longer."""
+        if name in _UNIT_FUNCTIONS and operands[0].get("literal", {}).get("text", "").lower() in _UNITS:
+            operands = operands[1:]
+        elif name not in ("-", "epoch"):
+            return None
+        types = list(map(self._find_type, operands))
+        if types == ["INTERVAL"] and name != "-":
+            return f"({self._bound_node(operands[0])} + 1)"
+        if len(types) != 2 or not {*TIME_TYPES}.issuperset(types):
+            return None
+        return f"({' + '.join(map(self._bound_time, operands))} + 1)"
+
+    def _bound_time(self, node: Node) -> str:
+        """Bound the seconds since 1970, and require a finite time that every time type holds."""
+        if len({column.input_index for column in self._list_columns(node)}) > 1:
+            raise _UnknownOperatorError
+        sql = self._sandbox.format_expression(node)
+        seconds = f"SELECT CASE WHEN isinf({sql}) THEN {_UNBOUNDED} ELSE epoch({sql}) END"
+        bound = self._bound_term(self._sandbox.parse_query(seconds)["select_list"][0], "DOUBLE")
+        self.conditions[f"{bound} < {_MAX_EPOCH_SECONDS:e}"] = None
+        return bound
 
     def _bound_arithmetic(self, name: str, operands: Sequence[Node], sql_type: str) -> str:
         if None in map(_find_limit, [sql_type, *map(self._find_type, operands)]):

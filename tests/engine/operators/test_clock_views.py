@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from crossfeed.engine.joins.bounds import TermBounds
 from crossfeed.engine.operators.threshold import ThresholdOperator
 from crossfeed.model.changes import Changes
 from crossfeed.model.clock import CLOCK_DESCRIPTION, CLOCK_SOURCE
@@ -177,6 +178,25 @@ def test_tick_within_a_day_rewrites_no_row_of_the_table(sql):
     view.time += HOUR
     results = cluster.run_step(view.build_upserts(CLOCK_SOURCE))
     assert max(delta.inserted.num_rows for result in results for delta in result.deltas.values()) == 1
+
+
+@pytest.mark.parametrize(
+    "value", ["now() - moment", "extract(day FROM now() - moment) + 1", "date_diff('hour', day, now())"]
+)
+def test_tick_checks_no_row_for_a_difference_of_times(value, monkeypatch):
+    view, cluster = load_hourly_rows(f"SELECT id, {value} AS age FROM db.t")
+    assert view.plan.binding.safety_condition is not None
+    monkeypatch.setattr(TermBounds, "record_checked_rows", lambda *_: pytest.fail("rows were checked"))
+    view.time += HOUR
+    cluster.apply(view.build_upserts(CLOCK_SOURCE))
+    assert count_view_rows(cluster) == view.compute_expected_rows()
+
+
+def test_difference_from_an_infinite_time_blocks_the_view():
+    view, cluster = load_hourly_rows("SELECT id, now() - moment AS age FROM db.t")
+    view.tables.database.execute("UPDATE db.t SET moment = 'infinity' WHERE id = 3")
+    cluster.apply(view.build_upserts())
+    assert "id = 3" in cluster.errors.describe_blocking()
 
 
 def test_column_hides_the_keyword_of_its_name():
