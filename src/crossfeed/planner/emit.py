@@ -41,7 +41,7 @@ def get_stored_source_type(value: Scalar) -> SourceType | None:
 def _find_ranked_row_key(
     relation: Scan | Derived | Exchange, is_ranked: bool = False
 ) -> tuple[Variable, ...]:
-    """If the rows of `relation` come from a ranking of one table, return its primary key."""
+    """If the rows of `relation` are those of one table, ranked or with a constant key, return its key."""
     if isinstance(relation, Scan):
         return relation.primary_key if is_ranked else ()
     if isinstance(relation, Applied):
@@ -52,6 +52,7 @@ def _find_ranked_row_key(
     else:
         assert isinstance(relation, Exchange)
         source = relation.source
+        is_ranked |= any(not value.variables for value in relation.computed.values())
     return () if source.joins else _find_ranked_row_key(source.inputs[0], is_ranked)
 
 

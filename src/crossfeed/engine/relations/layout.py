@@ -8,6 +8,7 @@ import pyarrow as pa
 
 from crossfeed.engine.relations.binding import split_view
 from crossfeed.model.cell_errors import get_error_column_name
+from crossfeed.model.clock import CLOCK_DESCRIPTION
 from crossfeed.model.deltas import get_data_name
 from crossfeed.model.operations import Aggregate, AsOfMatch, GroupSummary, Operation, TopRows, Unnest, Window
 from crossfeed.model.partitions import PARTITION_COLUMN
@@ -181,6 +182,8 @@ def _inherit_origin(
         copies = {
             name: by_stored_name[stored] for name, stored in origin_names.items() if stored in by_stored_name
         }
+    if table == CLOCK_DESCRIPTION.schema:  # No correction of the clock's row would remove an error.
+        return None
     return (table, copies) if table and set(table.primary_key) <= set(copies) else None
 
 
