@@ -134,8 +134,9 @@ def _build_pairs(
         "BIGINT[]", "generate_series(", low, " >> ", shift, ", ", high, " >> ", shift, ")"
     )
     range_rows = Block((build_unnest(ranges, buckets, bucket, False, {own_shift: shift}),))
-    shifts, [used_shift] = _list_distinct(ranges, [shift])
-    product = Block((*values.scans, replace(shifts.scans[0], estimated_row_count=64 // _SHIFT_STEP + 1)))
+    used_shift = Scalar.from_variable(Variable("shift", "BIGINT"))
+    shifts = build_aggregate(ranges, {used_shift.variables[0]: shift}, {})
+    product = Block((*values.scans, replace(shifts, estimated_row_count=64 // _SHIFT_STEP + 1)))
     value_bucket = compose_scalar("BIGINT", "(", value, " >> ", used_shift, ")")
     value_rows, [value, *value_keys] = build_copy(product, [value, used_shift, value_bucket])
     range_keys = map(Scalar.from_variable, (own_shift, bucket))
