@@ -121,6 +121,7 @@ def test_scans_with_new_literals_equal_plain_ones(context, pool, seed):
                 build_binary(NUMBERS[1], generator.choice(["<", "<>", "="]), str(generator.randrange(6))),
                 Call(f"coalesce({{0}}, 'x') >= '{generator.choice('4hty')}'", (generator.choice(TEXTS),)),
                 build_binary(AMOUNT, ">", "0"),
+                build_binary(AMOUNT, generator.choice(["<", ">="]), str(generator.randrange(-50, 500))),
             ]
             scan = (
                 generator.sample(conditions, generator.randrange(4)),

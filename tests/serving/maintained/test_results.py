@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from crossfeed.serving.maintained import log_scans, registry, results
+from crossfeed.serving.maintained.extrema import recompute_extrema
 from crossfeed.serving.scan import local_query
 from crossfeed.serving.scan.deltas import compute_delta
 from crossfeed.serving.shortcuts import Shortcuts
@@ -167,6 +168,36 @@ def test_value_that_is_added_and_removed_between_two_reads_is_no_maximum(gateway
         assert connection.execute(sql).fetchall() == [(99, 0)]
         replace_row(gateway, 7)
         assert connection.execute(sql).fetchall() == [(96, 0)]
+
+
+@pytest.mark.parametrize("value", ["id", "id * kind - 9000", "(id / 8)::numeric(12, 2)"])
+def test_range_of_a_number_is_answered_from_a_rollup(gateway, value):
+    sql = f"SELECT kind, sum(quantity) FROM events WHERE {value} BETWEEN {{}} AND 15000 GROUP BY 1 ORDER BY 1"
+    with gateway.connect() as connection:
+        for low in (-4097, -4096, -1, 0, 1, 127, 128, 1000, 1023):
+            replace_row(gateway, 1000, f"{low} AS quantity")
+            gateway.context.shortcuts = Shortcuts()
+            rows = connection.execute(sql.format(low)).fetchall()
+            gateway.context.shortcuts = Shortcuts(maintains_results=False)
+            assert connection.execute(f"{sql.format(low)} LIMIT 9").fetchall() == rows
+        gateway.context.shortcuts = Shortcuts()
+        assert "from a rollup" in explain_scan(connection, sql.format(30))
+
+
+def test_extremum_of_many_rows_is_scanned_again_only_when_all_are_removed(gateway, monkeypatch):
+    def count_scans(*arguments):
+        scans.append(arguments)
+        return recompute_extrema(*arguments)
+
+    sql, scans = "SELECT max(quantity) FROM events WHERE id < 500", []
+    monkeypatch.setattr(results, "recompute_extrema", count_scans)
+    with gateway.connect() as connection:
+        warm_up(gateway, connection, sql)
+        maxima = []
+        for row_id in range(96, 500, 97):
+            replace_row(gateway, row_id, "0 AS quantity")
+            maxima += connection.execute(sql).fetchone()
+    assert (maxima, len(scans)) == ([96, 96, 96, 96, 95], 2)
 
 
 def test_repeat_is_not_planned_again(gateway, monkeypatch):

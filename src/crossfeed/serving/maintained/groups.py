@@ -13,8 +13,10 @@ import pyarrow.compute as pc
 from crossfeed.columnar.arrays import Indexes, Mask, get_arrays, get_validity, get_values, is_variable_width
 from crossfeed.columnar.intrinsics import get_address, prefetch_line
 from crossfeed.serving.maintained.multisets import Multisets, merge_multisets
+from crossfeed.serving.scan.aggregation import compute_groups
 from crossfeed.serving.scan.operands import UnsupportedError
-from crossfeed.serving.scan.requests import Aggregate
+from crossfeed.serving.scan.plan import ScanPlan
+from crossfeed.serving.scan.requests import Aggregate, Value
 from crossfeed.serving.store.segments import Encoding
 from crossfeed.serving.store.words import NULL_WORD, Words, encode_words
 
@@ -25,8 +27,10 @@ Column: TypeAlias = np.ndarray | Multisets
 |---|---|
 | `count` | A word |
 | `sum` | The low and the high word of 128 bits |
-| `max`, `min` | The word, or its negation for `min`. NULL is the least word |
+| `max`, `min` | The word, or its negation for `min`, and a count. NULL is the least word |
 | `value_counts` | `Multisets` |
+
+At least so many rows have the extremum, and at least one. Of removed rows it is exact, or 0 if unknown.
 """
 
 _NEGATIVE_ZERO_WORD = -1
@@ -123,12 +127,16 @@ class Combination(NamedTuple):
     is_stale: Mask
 
 
+def scan_groups(plan: ScanPlan, keys: Sequence[Value], measures: Sequence[Aggregate]) -> Groups:
+    return Groups.from_table(compute_groups(plan, keys, measures, lambda table: table), measures)
+
+
 def combine_groups(
     measures: Sequence[Aggregate], base: Groups, added: Groups | None, removed: Groups | None = None
 ) -> Combination:
     """Return the groups of the rows of `base` and `added`, less those of `removed`, which `base` has."""
     parts = [(part, sign) for part, sign in ((added, 1), (removed, -1)) if part is not None]
-    located, indexes = _locate_groups(base, [part for part, _ in parts])
+    located, indexes = locate_groups(base, [part for part, _ in parts])
     group_count = len(located)
     columns: list[Column] = []
     is_stale = np.zeros(group_count, np.bool_)
@@ -139,33 +147,46 @@ def combine_groups(
                 changes = merge_multisets(changes, part.columns[index], rows, sign, group_count)
             columns.append(merge_multisets(column, changes, np.arange(group_count), 1, group_count))
             continue
-        is_extremum = measure.function in ("min", "max")
-        result = np.empty((group_count, *column.shape[1:]), np.int64)
-        result[: len(column)], result[len(column) :] = column, NULL_WORD if is_extremum else 0
-        lost = np.zeros(group_count if is_extremum else 0, np.bool_)
-        for (part, sign), rows in reversed(list(zip(parts, indexes, strict=True))):
-            terms = part.get_array(index)
-            if is_extremum and sign < 0:
-                lost[rows] = (terms == result[rows]) & (terms != NULL_WORD)
-            elif is_extremum:
-                lost[rows] &= terms < result[rows]
-                result[rows] = np.maximum(result[rows], terms)
-            else:
+        terms = [
+            (part.get_array(index), rows, sign) for (part, sign), rows in zip(parts, indexes, strict=True)
+        ]
+        if measure.function in ("min", "max"):
+            result, is_lost = _combine_extrema(column, terms, np.asarray(columns[0]) == 0)
+            is_stale |= is_lost
+        else:
+            result = np.empty((group_count, *column.shape[1:]), np.int64)
+            result[: len(column)], result[len(column) :] = column, 0
+            for array, rows, sign in terms:
                 _add_terms(
-                    result.reshape(group_count, column.ndim), rows, terms.reshape(-1, column.ndim), sign
+                    result.reshape(group_count, column.ndim), rows, array.reshape(-1, column.ndim), sign
                 )
-        if is_extremum:
-            is_empty = np.asarray(columns[0]) == 0
-            result[is_empty] = NULL_WORD
-            is_stale |= lost & ~is_empty
         columns.append(result)
     groups = Groups(located.keys, located.encodings, tuple(columns), base.types, located.buckets)
     return Combination(groups, is_stale)
 
 
+def _combine_extrema(
+    column: np.ndarray, parts: Sequence[tuple[np.ndarray, Indexes, int]], is_empty: Mask
+) -> tuple[np.ndarray, Mask]:
+    """Each of `parts` is a column, its groups' indexes and its sign. Also return which groups are stale."""
+    words, counts = np.full(len(is_empty), NULL_WORD), np.ones(len(is_empty), np.int64)
+    words[: len(column)], counts[: len(column)] = column[:, 0], np.maximum(column[:, 1], 1)
+    for part, rows, sign in reversed(parts):
+        (part_words, part_counts), old_words, old_counts = part.T, words[rows], counts[rows]
+        if sign < 0:
+            remaining_counts = np.maximum(old_counts - part_counts, 0) * (part_counts > 0)
+            counts[rows] = np.where(part_words == old_words, remaining_counts, old_counts)
+        else:
+            words[rows] = new_words = np.maximum(old_words, part_words)
+            added_counts = np.maximum(part_counts, 1) * (part_words == new_words)
+            counts[rows] = old_counts * (old_words == new_words) + added_counts
+    words[is_empty] = NULL_WORD
+    return np.stack([words, counts], axis=1), (counts == 0) & (words != NULL_WORD)
+
+
 def replace_columns(base: Groups, part: Groups, column_indexes: Sequence[int]) -> Groups:
     """Overwrite the columns at `column_indexes` with those of `part`, in its groups, which `base` has."""
-    _, [rows] = _locate_groups(base, [part])
+    _, [rows] = locate_groups(base, [part])
     columns = list(base.columns)
     for part_index, index in enumerate(column_indexes):
         columns[index] = array = base.get_array(index).copy()
@@ -173,7 +194,7 @@ def replace_columns(base: Groups, part: Groups, column_indexes: Sequence[int]) -
     return Groups(base.keys, base.encodings, tuple(columns), base.types, base.buckets)
 
 
-def _locate_groups(base: Groups, parts: Sequence[Groups]) -> tuple[Groups, list[Indexes]]:
+def locate_groups(base: Groups, parts: Sequence[Groups]) -> tuple[Groups, list[Indexes]]:
     """Return `base` with the further keys of `parts` and no columns, and the index of each part's groups."""
     encodings, ends = list(base.encodings), np.cumsum([len(base), *map(len, parts)])
     keys = np.concatenate([base.keys, *(part.keys for part in parts)])
@@ -224,7 +245,10 @@ def _encode_column(array: pa.Array, measure: Aggregate) -> Column:
     if measure.function == "sum":
         words = get_values(array).view(np.int64).reshape(-1, 2)
         return words * get_validity(array)[:, None]
-    return (-1 if measure.function == "min" else 1) * _encode_values(array)
+    if measure.function == "count":
+        return _encode_values(array)
+    words = _encode_values(array)
+    return np.stack([-words if measure.function == "min" else words, np.zeros_like(words)], axis=1)
 
 
 @numba.njit(inline="always")

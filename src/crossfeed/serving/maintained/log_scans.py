@@ -7,17 +7,16 @@ import msgspec
 import numpy as np
 
 from crossfeed.serving.maintained.change_log import ChangeLog
-from crossfeed.serving.maintained.groups import Column, Combination, Groups, combine_groups
+from crossfeed.serving.maintained.groups import Column, Combination, Groups, combine_groups, scan_groups
 from crossfeed.serving.maintained.logged_rows import IS_REMOVED, bind_to_log
-from crossfeed.serving.maintained.multisets import Multisets
-from crossfeed.serving.scan.aggregation import compute_groups
+from crossfeed.serving.maintained.multisets import Multisets, find_extrema
+from crossfeed.serving.maintained.rollups import restrict_words
 from crossfeed.serving.scan.evaluation import list_columns
 from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.requests import Aggregate, Value
 from crossfeed.serving.store.sharing import wait_for_owner
 from crossfeed.serving.store.stored_table import TableVersion
-from crossfeed.serving.store.words import NULL_WORD
 
 ROWS_PER_LOGGED_ROW = 2
 """With fewer scanned rows for each row of the log, a scan of the table is faster."""
@@ -26,7 +25,7 @@ ROWS_PER_LOGGED_ROW = 2
 class LogScan:
     """The `measures` by `keys` of the rows that `plan` selects. It keeps no version in memory.
 
-    `word_range` is a further condition: a column of the fact, its least word and its greatest.
+    `word_range` is a further condition: a value, its least word and its greatest.
     """
 
     def __init__(
@@ -74,11 +73,10 @@ class LogScan:
             plan = rows.plan_scan(
                 self._context, segments, self._conditions, sequences, self._row_count, check_canceled
             )
-            plan = plan.restrict_range(*self._word_range) if self._word_range else plan
+            plan = restrict_words(plan, *self._word_range) if self._word_range else plan
             if plan.max_row_count * ROWS_PER_LOGGED_ROW > self._row_count:
                 return None
-            table = compute_groups(plan, self._keys, self._logged_measures, lambda table: table)
-            groups = Groups.from_table(table, self._logged_measures)
+            groups = scan_groups(plan, self._keys, self._logged_measures)
         except UnsupportedError:
             return None
         is_removed = groups.keys[:, -1] == (sequence < version.sequence)
@@ -101,11 +99,8 @@ class LogScan:
             elif not _is_extremum(measure):
                 removed_columns.append(Multisets.build_empty())
             else:
-                words = column.words if measure.function == "max" else -column.words
-                cells = np.repeat(np.arange(len(net)), column.lengths) + len(net) * (column.counts < 0)
-                np.maximum.at(extrema := np.full(2 * len(net), NULL_WORD), cells, words)
-                added_columns[index] = extrema[: len(net)]
-                removed_columns.append(extrema[len(net) :])
+                added_columns[index] = find_extrema(column, measure, column.counts > 0)
+                removed_columns.append(find_extrema(column, measure, column.counts < 0))
         return replace(net, columns=tuple(added_columns)), replace(net, columns=tuple(removed_columns))
 
 

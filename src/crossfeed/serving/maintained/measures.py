@@ -58,7 +58,7 @@ class MeasureList:
             return self._add_boolean_extremum(argument, function == "max")
         if function in ("min", "max"):
             index, sign = self._add_measure(aggregate), 1 if function == "max" else -1
-            return lambda groups: decode_words(sign * groups.get_array(index), groups.types[index])
+            return lambda groups: decode_words(sign * groups.get_array(index)[:, 0], groups.types[index])
         if function == "count_distinct" and sql_type in _FLOAT_TYPES:
             raise UnsupportedError
         return self._add_multiset(aggregate, argument, sql_type)

@@ -7,8 +7,9 @@ import numba
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, expand_ranges
-from crossfeed.serving.store.words import Words
+from crossfeed.columnar.arrays import Indexes, Mask, expand_ranges
+from crossfeed.serving.scan.requests import Aggregate
+from crossfeed.serving.store.words import NULL_WORD, Words
 
 
 @dataclass(frozen=True, eq=False)
@@ -51,6 +52,17 @@ class Multisets:
         words = np.empty(lengths.sum(), np.int64)
         _read_ranks(self.offsets, self.words, self.counts, first_ranks, lengths, words)
         return words
+
+
+def find_extrema(multisets: Multisets, measure: Aggregate, is_included: Mask) -> np.ndarray:
+    """Return the `groups.Column` of `measure` for the cells that are included, with absolute counts."""
+    cells, sign = np.flatnonzero(is_included), 1 if measure.function == "max" else -1
+    bounds = np.searchsorted(cells, multisets.offsets)
+    rows = np.flatnonzero(np.diff(bounds))
+    cells = cells[bounds[rows + 1] - 1 if sign > 0 else bounds[rows]]
+    column = np.full((len(bounds) - 1, 2), (NULL_WORD, 0))
+    column[rows, 0], column[rows, 1] = sign * multisets.words[cells], np.abs(multisets.counts[cells])
+    return column
 
 
 def merge_multisets(base: Multisets, part: Any, rows: Indexes, sign: int, group_count: int) -> Multisets:

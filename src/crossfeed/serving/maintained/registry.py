@@ -91,10 +91,10 @@ class StoredResult(NamedTuple):
 
 
 class Advice(NamedTuple):
-    """Use `result`, or else build the request at `build_index`, or else just scan."""
+    """Answer the request at `request_index` from `result`, or else build it. Without an index, just scan."""
 
     result: StoredResult | None = None
-    build_index: int | None = None
+    request_index: int | None = None
     measure_data: tuple[bytes, ...] = ()
 
 
@@ -193,7 +193,7 @@ class ResultRegistry(SharedObject):
                         requests = requests[:index]
                         break
                     entry.saved_row_count += row_count
-                    return Advice(entry.result)
+                    return Advice(entry.result, index)
             advice, now = Advice(), time.monotonic()
             for index, request in enumerate(requests):
                 entry = self._entries.setdefault(request.entry_key, _Entry())
@@ -205,10 +205,10 @@ class ResultRegistry(SharedObject):
                     and now >= entry.build_deadline
                 ):
                     advice = Advice(None, index, tuple(entry.measure_data.values()))
-            if advice.build_index is not None:
-                entry = self._entries[requests[advice.build_index].entry_key]
+            if advice.request_index is not None:
+                entry = self._entries[requests[advice.request_index].entry_key]
                 entry.use_count, entry.build_deadline = 0, now + _BUILD_TIMEOUT_SECONDS
-                self._log_columns(requests[advice.build_index].columns)
+                self._log_columns(requests[advice.request_index].columns)
             return advice
 
     def store_result(self, result: StoredResult, is_new: bool, saved_row_count: int = 0) -> None:

@@ -14,30 +14,26 @@ from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.columnar.arrays import Mask
 from crossfeed.model.plan import InputColumn
 from crossfeed.serving.administration.usage import Method, add_usage
 from crossfeed.serving.maintained import repeats
-from crossfeed.serving.maintained.groups import Combination, Groups, combine_groups, replace_columns
+from crossfeed.serving.maintained.extrema import recompute_extrema
+from crossfeed.serving.maintained.groups import Combination, Groups, combine_groups, scan_groups
 from crossfeed.serving.maintained.log_scans import LogScan
 from crossfeed.serving.maintained.measures import MeasureList
 from crossfeed.serving.maintained.registry import Advice, Request, ResultRegistry, StoredResult
-from crossfeed.serving.maintained.rollups import RollupUse, plan_rollup_use
+from crossfeed.serving.maintained.rollups import RollupUse, plan_rollup_uses
 from crossfeed.serving.scan.aggregation import compute_groups
 from crossfeed.serving.scan.deltas import compute_delta
 from crossfeed.serving.scan.evaluation import list_columns
-from crossfeed.serving.scan.membership import build_member_test
 from crossfeed.serving.scan.operands import MemoryLimitError, UnsupportedError
 from crossfeed.serving.scan.plan import ScanPlan
-from crossfeed.serving.scan.programs import Filter
 from crossfeed.serving.scan.requests import Aggregate, Value
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.store.sharing import call_owner, notify_owner
-from crossfeed.serving.store.words import NULL_WORD
 
 MIN_ROW_COUNT = 500_000
 """A smaller scan takes less time than a delta's fixed cost."""
@@ -141,16 +137,15 @@ class MaintainedScan:
 
     def _find_groups(self, definition: _Definition, request: Request) -> Groups | None:
         """Return None if a plain scan is best."""
-        requests = [request]
-        if use := self._uses_rollups and plan_rollup_use(*definition):
-            requests.append(_build_rollup_request(use))
+        uses = plan_rollup_uses(*definition) if self._uses_rollups else []
+        requests = [request, *map(_build_rollup_request, uses)]
         advice = call_owner(self._registry, ResultRegistry.get_advice, requests, self._scan.max_row_count)
-        is_exact = advice.result.entry_key == request.entry_key if advice.result else not advice.build_index
-        if use and not is_exact:
+        if advice.request_index:
+            use, rollup_request = uses[advice.request_index - 1], requests[advice.request_index]
             try:
-                groups = self._read_rollup(use, requests[1], advice)
+                groups = self._read_rollup(use, rollup_request, advice)
             except UnsupportedError:
-                entry_key = advice.result.entry_key if advice.result else requests[1].entry_key
+                entry_key = advice.result.entry_key if advice.result else rollup_request.entry_key
                 notify_owner(self._registry, ResultRegistry.discard_result, entry_key, True)
                 return None
             if groups is None:
@@ -166,7 +161,7 @@ class MaintainedScan:
                 add_usage(Method.MAINTAINED_RESULT)
                 self._reused_result = None if self._needs_pin else updated
                 return updated.data[0]
-        elif advice.build_index is None:
+        elif advice.request_index is None:
             return None
         return self._store_groups(request, self._build_groups(definition), None)
 
@@ -174,7 +169,7 @@ class MaintainedScan:
         if result := advice.result:
             keys, measures = _load_definition(result.data[1])
             if (groups := self._read_earlier_rollup(use, result, keys, measures)) is not None:
-                return use.add_partial_days(groups, _scan_groups)
+                return use.add_edges(groups)
         else:
             keys = use.keys
             measures = tuple(dict.fromkeys([*use.measures, *map(pickle.loads, advice.measure_data)]))
@@ -194,7 +189,7 @@ class MaintainedScan:
                 columns=definition.columns,
             )
             self._store_groups(request, groups, pickle.dumps((keys, measures)))
-        return use.add_partial_days(use.select_whole_days(groups, keys, measures), _scan_groups)
+        return use.add_edges(use.select_groups(groups, keys, measures))
 
     def _read_earlier_rollup(
         self, use: RollupUse, result: StoredResult, keys: Sequence[Value], measures: Sequence[Aggregate]
@@ -203,10 +198,10 @@ class MaintainedScan:
         distance = abs(self._version.sequence - result.sequence)
         if self._needs_pin or result.needs_pin or distance * _STORED_BYTES_PER_VERSION > result.byte_count:
             return None
-        groups = use.select_whole_days(result.data[0], keys, measures)
+        groups = use.select_groups(result.data[0], keys, measures)
         if not distance:
             return groups
-        update = LogScan(use.plan, use.scan_keys, use.measures, use.whole_day_range).update_groups(
+        update = LogScan(use.plan, use.scan_keys, use.measures, use.covered_range).update_groups(
             groups, result.sequence, self._version, use.plan.check_canceled
         )
         return update[0].groups if update else None
@@ -226,7 +221,7 @@ class MaintainedScan:
         (groups, is_stale), row_count = update
         if is_stale.any():
             groups, row_count = (
-                _recompute_extrema(definition, groups, is_stale),
+                recompute_extrema(*definition, groups),
                 definition.plan.max_row_count,
             )
         updated = repeats.build_updated_result(result, groups, self._version.sequence, self._needs_pin)
@@ -253,7 +248,7 @@ class MaintainedScan:
         if row_count * min(ROWS_PER_CHANGE, 1) > plan.max_row_count:
             return None
         added, removed = (
-            _scan_groups(item.restrict_rows(rows), keys, measures) if rows.max_row_count else None
+            scan_groups(item.restrict_rows(rows), keys, measures) if rows.max_row_count else None
             for item, rows in ((plan, delta.added), (old_plan, delta.removed))
         )
         return combine_groups(measures, result.data[0], added, removed), row_count
@@ -314,26 +309,6 @@ class MaintainedScan:
         )
         notify_owner(self._registry, ResultRegistry.store_result, result, True)
         return groups
-
-
-def _scan_groups(plan: ScanPlan, keys: Sequence[Value], measures: Sequence[Aggregate]) -> Groups:
-    return Groups.from_table(compute_groups(plan, keys, measures, lambda table: table), measures)
-
-
-def _recompute_extrema(definition: _Definition, groups: Groups, is_stale: Mask) -> Groups:
-    """Scan the groups whose keys each occur in a stale group. That includes all rows of those groups."""
-    plan, rows, filters = definition.plan, np.flatnonzero(is_stale), []
-    for index, key in enumerate(definition.keys):
-        words = np.unique(groups.keys[rows, index])
-        values = words[words != NULL_WORD]
-        with suppress(UnsupportedError):
-            dictionary = groups.encodings[index].dictionary
-            members = values if dictionary is None else dictionary.take(values)
-            operand = plan.compiler.compile_value(key)
-            filters.append(Filter(build_member_test(operand, members, has_null=len(values) < len(words))))
-    indexes = [index for index, item in enumerate(definition.measures) if item.function in ("min", "max")]
-    part = _scan_groups(plan.add_filters(filters), definition.keys, [definition.measures[i] for i in indexes])
-    return replace_columns(groups, part, indexes)
 
 
 def _build_rollup_request(use: RollupUse) -> Request:

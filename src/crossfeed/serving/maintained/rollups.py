@@ -2,11 +2,14 @@
 
 A rollup is a maintained result with fewer conditions and more keys than the scan. A condition on one column
 with few values is *lifted*: the column becomes a key, and the condition selects groups. A range of a
-timestamp is lifted to its UTC day. The rollup then covers the whole days, and a scan reads the rest.
+timestamp is lifted to its UTC day, or else one of an exact number to up to 256 buckets. The rollup then
+covers the whole days or buckets, and a scan reads the rest.
 """
 
+import math
 import pickle
-from collections.abc import Callable, Sequence
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import duckdb
@@ -14,41 +17,40 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, Mask
-from crossfeed.serving.maintained.groups import Groups, combine_groups
+from crossfeed.serving.maintained.groups import Groups, combine_groups, scan_groups
 from crossfeed.serving.scan.compiler import get_fact_index
 from crossfeed.serving.scan.evaluation import list_columns
-from crossfeed.serving.scan.operands import UnsupportedError
+from crossfeed.serving.scan.operands import UnsupportedError, decode_operand, get_exact_limits
 from crossfeed.serving.scan.plan import ScanPlan
-from crossfeed.serving.scan.ranges import find_word_range
+from crossfeed.serving.scan.programs import Filter
+from crossfeed.serving.scan.ranges import WordRange, find_word_range
 from crossfeed.serving.scan.requests import Aggregate, Call, Value
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
 
 ROWS_PER_GROUP = 32
 """With fewer scanned rows for each of its groups, a rollup is no faster than the scan."""
 _MAX_DOMAIN_SIZE = 4096
+_BOUND_FACTOR, _MAX_ROW_COUNT = 8, 2**26
+_MIN_BUCKET_COUNT, _MAX_BUCKET_COUNT, _MAX_BUCKETED_GROUP_COUNT = 16, 256, 2**19
 _MIN_USE_COUNT = 3
 _MAX_GROUP_BYTES = 128
 _DAY_MICROSECONDS = 86_400 * 10**6
 _TIMESTAMP_TYPES = ("TIMESTAMP", "TIMESTAMP WITH TIME ZONE")
 
-GroupScanner = Callable[[ScanPlan, Sequence[Value], Sequence[Aggregate]], Groups]
 
+class _Range(NamedTuple):
+    """`value` is between the words `low` and `high`. `bucket` is its word divided by `bucket_width`."""
 
-class _TimeRange(NamedTuple):
-    """The fact's `column` is between the words `low` and `high`."""
-
-    column: Value
+    value: Value
     low: int
     high: int
+    bucket: Call
+    bucket_width: int
 
     @property
-    def day(self) -> Call:
-        return Call("CAST({0} AS DATE)", (self.column,), "HOURLY", "UTC", "DATE")
-
-    @property
-    def whole_days(self) -> tuple[int, int]:
-        """The first and the last day within the range, as words."""
-        return -(-self.low // _DAY_MICROSECONDS), (self.high + 1) // _DAY_MICROSECONDS - 1
+    def whole_buckets(self) -> tuple[int, int]:
+        """The first and the last bucket within the range."""
+        return -(-self.low // self.bucket_width), (self.high + 1) // self.bucket_width - 1
 
 
 class RollupUse(NamedTuple):
@@ -59,12 +61,12 @@ class RollupUse(NamedTuple):
     measures: tuple[Aggregate, ...]
     conditions: tuple[Value, ...]
     lifted_conditions: tuple[Value, ...]
-    time_range: _TimeRange | None
+    lifted_range: _Range | None
 
     @property
     def keys(self) -> tuple[Value, ...]:
-        day = [self.time_range.day] if self.time_range else []
-        return tuple(dict.fromkeys([*self.scan_keys, *list_columns(self.lifted_conditions), *day]))
+        bucket = [self.lifted_range.bucket] if self.lifted_range else []
+        return tuple(dict.fromkeys([*self.scan_keys, *list_columns(self.lifted_conditions), *bucket]))
 
     @property
     def max_group_count(self) -> int:
@@ -76,30 +78,31 @@ class RollupUse(NamedTuple):
 
     @property
     def min_use_count(self) -> int:
-        """A build reads all days, so scans of a few must have added up to that."""
+        """Without a condition on time, a build reads all rows, so smaller scans must add up to that."""
+        get_type = self.plan.evaluator.get_type
+        if any(get_type(column) in _TIMESTAMP_TYPES for column in list_columns(self.conditions)):
+            return _MIN_USE_COUNT
         return _MIN_USE_COUNT * max(
             self.plan.version.fact.row_count // max(2 * self.plan.max_row_count, 1), 1
         )
 
     @property
-    def whole_day_range(self) -> tuple[Value, int, int] | None:
-        """The time range's column, and its first and last word that the rollup covers."""
-        if not self.time_range:
+    def covered_range(self) -> tuple[Value, int, int] | None:
+        """The value of the lifted range, and its first and last word that the rollup covers."""
+        if not (item := self.lifted_range):
             return None
-        first_day, last_day = self.time_range.whole_days
-        return self.time_range.column, first_day * _DAY_MICROSECONDS, (last_day + 1) * _DAY_MICROSECONDS - 1
+        first, last = item.whole_buckets
+        return item.value, first * item.bucket_width, (last + 1) * item.bucket_width - 1
 
-    def select_whole_days(
-        self, rollup: Groups, keys: Sequence[Value], measures: Sequence[Aggregate]
-    ) -> Groups:
-        """Return the scan's groups in those days. `rollup` has `keys` and `measures`.
+    def select_groups(self, rollup: Groups, keys: Sequence[Value], measures: Sequence[Aggregate]) -> Groups:
+        """Return the scan's groups in `covered_range`. `rollup` has `keys` and `measures`.
 
         Raises UnsupportedError.
         """
-        if self.time_range:
-            days = rollup.keys[:, keys.index(self.time_range.day)]
-            first_day, last_day = self.time_range.whole_days
-            rows = np.flatnonzero((days - first_day).view(np.uint64) <= last_day - first_day)
+        if self.lifted_range:
+            buckets = rollup.keys[:, keys.index(self.lifted_range.bucket)]
+            first, last = self.lifted_range.whole_buckets
+            rows = np.flatnonzero((buckets - first).view(np.uint64) <= last - first)
         else:
             rows = np.arange(len(rollup))
         for condition in self.lifted_conditions:
@@ -110,11 +113,17 @@ class RollupUse(NamedTuple):
         base = empty if self.scan_keys else empty.add_empty_group()
         return combine_groups(self.measures, base, rollup.select_groups(rows, *indexes)).groups
 
-    def add_partial_days(self, groups: Groups, scan_groups: GroupScanner) -> Groups:
-        for plan in self._list_edge_plans():
-            groups = combine_groups(
-                self.measures, groups, scan_groups(plan, self.scan_keys, self.measures)
-            ).groups
+    def add_edges(self, groups: Groups) -> Groups:
+        """Add the rows of the lifted range that are in no whole bucket."""
+        if not (self.lifted_range and self.covered_range):
+            return groups
+        value, first, last = self.covered_range
+        operand = decode_operand(self.plan.compiler.compile_value(value))
+        for low, high in ((self.lifted_range.low, first - 1), (last + 1, self.lifted_range.high)):
+            is_possible = max(low, operand.minimum) <= min(high, operand.maximum)
+            if is_possible and (plan := restrict_words(self.plan, value, low, high)).max_row_count:
+                part = scan_groups(plan, self.scan_keys, self.measures)
+                groups = combine_groups(self.measures, groups, part).groups
         return groups
 
     def _test_groups(
@@ -140,43 +149,98 @@ class RollupUse(NamedTuple):
         results = self.plan.evaluator.context.get_or_compute(key, evaluate_condition, 2 * values.nbytes)
         return results.take(np.maximum(words, first - 1) - (first - 1))
 
-    def _list_edge_plans(self) -> list[ScanPlan]:
-        """Return the scans of the parts of the time range that are in no whole day."""
-        if not self.time_range:
-            return []
-        (column, low, high), (first_day, last_day) = self.time_range, self.time_range.whole_days
-        ranges = [(low, first_day * _DAY_MICROSECONDS - 1), ((last_day + 1) * _DAY_MICROSECONDS, high)]
-        plans = [self.plan.restrict_range(column, *bounds) for bounds in ranges if bounds[0] <= bounds[1]]
-        return [plan for plan in plans if plan.max_row_count]
+
+def restrict_words(plan: ScanPlan, value: Value, low: int, high: int) -> ScanPlan:
+    """Like `ScanPlan.restrict_range`, for any `value`."""
+    if get_fact_index(plan.version, value) is not None:
+        return plan.restrict_range(value, low, high)
+    return plan.add_filters([Filter(decode_operand(plan.compiler.compile_value(value)), low, high)])
 
 
-def plan_rollup_use(
+def plan_rollup_uses(
     plan: ScanPlan, keys: tuple[Value, ...], measures: tuple[Aggregate, ...]
-) -> RollupUse | None:
-    """Return None if no rollup would be small. Extrema and multisets cost too much for each group."""
+) -> list[RollupUse]:
+    """Return those whose rollups may be small. Extrema and multisets cost too much for each group."""
     compiler = plan.compiler
     if any(item.function not in ("count", "sum") for item in measures):
-        return None
+        return []
     if any(compiler.compile_key(key).domain_size > 4 * _MAX_DOMAIN_SIZE for key in keys):
-        return None
-    kept, lifted, time_range = [], [], None
+        return []
+    kept, lifted = [], []
+    domain_sizes = {key: compiler.compile_key(key).domain_size for key in keys}
     for condition in plan.conditions:
         columns = list_columns([condition])
         operand = compiler.find_operand(columns[0]) if len(columns) == 1 else None
-        is_time = operand and operand.sql_type in _TIMESTAMP_TYPES
-        if is_time and (found := find_word_range(condition, plan.evaluator)):
-            is_stored = get_fact_index(plan.version, found.value) is not None
-            if is_stored and (not time_range or time_range.column == found.value):
-                low, high = time_range[1:] if time_range else found[1:]
-                time_range = _TimeRange(found.value, max(low, found.low), min(high, found.high))
-                continue
-        if operand and operand.sql_type not in ("FLOAT", "DOUBLE") and _has_few_values(plan, columns[0]):
+        is_liftable = operand and operand.sql_type not in ("FLOAT", "DOUBLE", *_TIMESTAMP_TYPES)
+        # The plan's own bounds on a column are narrowed by its conditions.
+        operand = plan.compile_unfiltered(columns[0]) if is_liftable else None
+        if operand and operand.domain_size <= _MAX_DOMAIN_SIZE:
             lifted.append(condition)
+            domain_sizes[columns[0]] = operand.domain_size
         elif columns or not _is_constant_true(plan, condition):
             kept.append(condition)
-    if time_range and time_range.whole_days[0] > time_range.whole_days[1]:
+    ranges: dict[Value, dict[Value, WordRange]] = defaultdict(dict)
+    for condition in kept:
+        if found := find_word_range(condition, plan.evaluator):
+            ranges[found.value][condition] = found
+    use = RollupUse(plan, keys, measures, tuple(kept), tuple(lifted), None)
+    # A bound on the groups is loose, since keys are correlated and most combinations have no row.
+    max_bound = _BOUND_FACTOR * min(plan.version.fact.row_count, _MAX_ROW_COUNT) / max(ROWS_PER_GROUP, 1e-9)
+    time_uses = (_lift_days(use, value, items, domain_sizes, max_bound) for value, items in ranges.items())
+    number_uses = (_lift_buckets(use, value, items, domain_sizes) for value, items in ranges.items())
+    uses = [next(filter(None, time_uses), None), next(filter(None, number_uses), None)]
+    if not uses[0] and math.prod(domain_sizes.values()) <= max_bound:
+        uses[0] = use
+    return list(filter(None, uses))
+
+
+def _lift_range(
+    use: RollupUse, ranges: Mapping[Value, WordRange], bucket: Call, width: int
+) -> RollupUse | None:
+    values, lows, highs = zip(*ranges.values(), strict=True)
+    lifted_range = _Range(values[0], max(lows), min(highs), bucket, width)
+    if lifted_range.whole_buckets[0] > lifted_range.whole_buckets[1]:
         return None
-    return RollupUse(plan, keys, measures, tuple(kept), tuple(lifted), time_range)
+    conditions = tuple(condition for condition in use.conditions if condition not in ranges)
+    return use._replace(conditions=conditions, lifted_range=lifted_range)
+
+
+def _lift_days(
+    use: RollupUse,
+    value: Value,
+    ranges: Mapping[Value, WordRange],
+    domain_sizes: Mapping[Value, int],
+    max_bound: float,
+) -> RollupUse | None:
+    if (
+        get_fact_index(use.plan.version, value) is None
+        or use.plan.evaluator.get_type(value) not in _TIMESTAMP_TYPES
+    ):
+        return None
+    if not (operand := use.plan.compile_unfiltered(value)):
+        return None
+    sizes = (size for key, size in domain_sizes.items() if list_columns([key]) != [value])
+    if min(operand.domain_size // _DAY_MICROSECONDS + 1, _MAX_DOMAIN_SIZE) * math.prod(sizes) > max_bound:
+        return None
+    day = Call("CAST({0} AS DATE)", (value,), "HOURLY", "UTC", "DATE")
+    return _lift_range(use, ranges, day, _DAY_MICROSECONDS)
+
+
+def _lift_buckets(
+    use: RollupUse, value: Value, ranges: Mapping[Value, WordRange], domain_sizes: Mapping[Value, int]
+) -> RollupUse | None:
+    bucket_count = min(_MAX_BUCKETED_GROUP_COUNT // math.prod(domain_sizes.values()), _MAX_BUCKET_COUNT)
+    if bucket_count < _MIN_BUCKET_COUNT or not (
+        limits := get_exact_limits(use.plan.evaluator.get_type(value))
+    ):
+        return None
+    if not (operand := use.plan.compile_unfiltered(value)) or operand.dictionary is not None:
+        return None
+    bit_count = max(operand.domain_size.bit_length() - bucket_count.bit_length() + 1, 1)
+    scale = limits[0]
+    template = f"(CAST(CAST({{0}} AS DECIMAL(38,{scale})) * {10**scale} AS BIGINT) >> {bit_count})"
+    bucket = Call(template, (value,), "SHIFT", sql_type="BIGINT", texts=(str(bit_count),))
+    return _lift_range(use, ranges, bucket, 1 << bit_count)
 
 
 def _is_constant_true(plan: ScanPlan, condition: Value) -> bool:
@@ -186,12 +250,6 @@ def _is_constant_true(plan: ScanPlan, condition: Value) -> bool:
         False,
         None,
     )
-
-
-def _has_few_values(plan: ScanPlan, column: Value) -> bool:
-    """The plan's own bounds on a column are narrowed by its conditions."""
-    operand = plan.compile_unfiltered(column)
-    return operand is not None and operand.domain_size <= _MAX_DOMAIN_SIZE
 
 
 def _get_time_zone(value: Value) -> str:

@@ -11,7 +11,13 @@ import pyarrow as pa
 
 from crossfeed.model.exact.quotients import MAX_OPERAND, PART_DIGIT_COUNT, SCALE_PLACE
 from crossfeed.serving.scan.kernel import HIGH_LIMB_EXPONENT, LOW_LIMB_EXPONENT, ROUNDING_MODES, Opcode
-from crossfeed.serving.scan.operands import Operand, UnsupportedError, build_constant, get_exact_limits
+from crossfeed.serving.scan.operands import (
+    Operand,
+    UnsupportedError,
+    build_constant,
+    get_exact_limits,
+    shift_operand,
+)
 from crossfeed.serving.scan.requests import Call, Value
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
 
@@ -89,6 +95,8 @@ def apply_operator(
             if int(texts[0]) == HIGH_LIMB_EXPONENT and _get_magnitude(value) < 2 ** (62 - HIGH_LIMB_EXPONENT):
                 magnitude = int(_get_magnitude(value) * 2**HIGH_LIMB_EXPONENT)
             return Operand(Opcode.LIMB, (value,), (int(texts[0]), 0), sql_type, -magnitude, magnitude)
+        case "SHIFT", [value]:
+            return shift_operand(value, int(texts[0]))
         case "NOT", [value]:
             return Operand(Opcode.IN_RANGE, (_convert_operand(value, "BOOLEAN"),), (0, 0))
         case "AND" | "OR", _:

@@ -11,7 +11,7 @@ Operator = Literal[
     "", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=", "AND", "OR", "NOT", "IS NULL", "IF", "COALESCE",
     "BETWEEN", "CAST", "HOURLY", "IN", "isinf", "isfinite", "epoch_us", "SUMMAND", "QUOTIENT", "//", "%",
     "signbit", "/", "EXACT", "CHECK", "LIMB", "ROUNDED_QUOTIENT", "floor",
-    "SEARCH", "HASH", "HASH PREFIX", "HASH IN", "HASH NOT IN", "POSITIVE_PART",
+    "SHIFT", "SEARCH", "HASH", "HASH PREFIX", "HASH IN", "HASH NOT IN", "POSITIVE_PART",
 ]  # fmt: skip
 
 KERNEL_OPERATORS = ("HASH", "HASH PREFIX", "HASH IN", "HASH NOT IN", "POSITIVE_PART")
@@ -34,6 +34,7 @@ class Call(msgspec.Struct, frozen=True, cache_hash=True):
             `QUOTIENT` is the function of `model.exact.quotients`, and `EXACT` one of `EXACT_FUNCTIONS`.
             `LIMB` is a part of a double in fixed point, from `operators.build_limb`. `ROUNDED_QUOTIENT` is
             PostgreSQL's quotient of two exact numbers, rounded to the scale of `sql_type`.
+            `SHIFT` shifts the word of an exact number to the right, by the bits in `texts`.
             `SEARCH` tests whether a text has a literal. `group_hashes` builds those of `KERNEL_OPERATORS`.
             `CHECK` returns its first argument, unless its second is true: it then usually fails. Any others
             are for `template`.

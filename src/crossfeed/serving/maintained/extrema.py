@@ -1,0 +1,76 @@
+"""Finds the extrema of the groups that may have lost theirs.
+
+A value with few words, such as a rate, has its extremum in many rows, and nearly every delta removes one of
+them. So those rows are counted once, and the group is stale again only when all have been removed.
+"""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import replace
+
+import numpy as np
+
+from crossfeed.columnar.arrays import Mask
+from crossfeed.serving.maintained.groups import Groups, locate_groups, replace_columns, scan_groups
+from crossfeed.serving.maintained.multisets import Multisets
+from crossfeed.serving.scan.membership import build_member_test
+from crossfeed.serving.scan.operands import UnsupportedError
+from crossfeed.serving.scan.plan import ScanPlan
+from crossfeed.serving.scan.programs import Filter
+from crossfeed.serving.scan.requests import Aggregate, Value
+from crossfeed.serving.store.words import NULL_WORD
+
+_MAX_COUNTED_DOMAIN_SIZE = 2**16
+_MAX_COUNTED_SHARE = 1 / 16
+"""Of a value's words. Counting the rows of more would cost more than a scan for the extrema."""
+
+
+def recompute_extrema(
+    plan: ScanPlan, keys: Sequence[Value], measures: Sequence[Aggregate], groups: Groups
+) -> Groups:
+    """`groups` are those of `plan`, except for the extrema whose count is 0."""
+    indexes = [index for index, item in enumerate(measures) if item.function in ("min", "max")]
+    for index in indexes:
+        if _find_lost_extrema(groups, index).any():
+            with suppress(UnsupportedError):
+                groups = _count_extrema(plan, keys, measures[index], groups, index)
+    if not (indexes := [index for index in indexes if _find_lost_extrema(groups, index).any()]):
+        return groups
+    rows, filters = np.flatnonzero(np.any([_find_lost_extrema(groups, i) for i in indexes], 0)), []
+    # These filters keep the groups whose keys each occur in a stale group, with all of their rows.
+    for index, key in enumerate(keys):
+        words = np.unique(groups.keys[rows, index])
+        values = words[words != NULL_WORD]
+        with suppress(UnsupportedError):
+            dictionary = groups.encodings[index].dictionary
+            members = values if dictionary is None else dictionary.take(values)
+            operand = plan.compiler.compile_value(key)
+            filters.append(Filter(build_member_test(operand, members, has_null=len(values) < len(words))))
+    part = scan_groups(plan.add_filters(filters), keys, [measures[index] for index in indexes])
+    return replace_columns(groups, part, indexes)
+
+
+def _find_lost_extrema(groups: Groups, index: int) -> Mask:
+    words, counts = groups.get_array(index).T
+    return (counts == 0) & (words != NULL_WORD)
+
+
+def _count_extrema(
+    plan: ScanPlan, keys: Sequence[Value], measure: Aggregate, groups: Groups, index: int
+) -> Groups:
+    """Count the rows that have their group's extremum, for the words that are the extremum of most groups."""
+    assert measure.argument is not None
+    operand, column = plan.compiler.compile_value(measure.argument), groups.get_array(index).copy()
+    if operand.domain_size > _MAX_COUNTED_DOMAIN_SIZE:
+        return groups
+    sign = 1 if measure.function == "max" else -1
+    words, group_counts = np.unique(sign * column[column[:, 0] != NULL_WORD, 0], return_counts=True)
+    words = words[np.argsort(-group_counts)[: int(_MAX_COUNTED_SHARE * operand.domain_size) + 1]]
+    filters = [Filter(build_member_test(operand, words))]
+    part = scan_groups(plan.add_filters(filters), keys, [Aggregate("value_counts", measure.argument)])
+    [multisets], (_, [rows]) = part.columns, locate_groups(groups, [part])
+    assert isinstance(multisets, Multisets)
+    rows = np.repeat(rows, multisets.lengths)
+    is_extremum = sign * multisets.words == column[rows, 0]
+    column[rows[is_extremum], 1] = multisets.counts[is_extremum]
+    return replace(groups, columns=(*groups.columns[:index], column, *groups.columns[index + 1 :]))
