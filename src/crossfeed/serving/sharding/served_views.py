@@ -11,6 +11,7 @@ import time
 from collections import defaultdict
 from collections.abc import Mapping
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 
@@ -28,7 +29,7 @@ from crossfeed.serving.store.stored_table import StoredTable
 from crossfeed.serving.store.version_bounds import NO_RANK, get_committed_ranks, get_published_ranks
 from crossfeed.serving.store.view_state import SnapshotScope, ViewState, ViewStates
 from crossfeed.serving.store.view_store import ViewStore
-from crossfeed.storage.metadata_store import MetadataStore
+from crossfeed.storage.metadata_store import Entry, MetadataStore
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot
 from crossfeed.storage.serving_records import (
@@ -43,6 +44,12 @@ from crossfeed.storage.serving_records import (
 _POLL_INTERVAL = 0.2
 _CATCH_UP_POLL_INTERVAL = 0.02
 _logger = logging.getLogger(__name__)
+
+
+class _Update(NamedTuple):
+    inputs: object
+    directory: ServingDirectory
+    expires_at: float
 
 
 class ServedViews:
@@ -72,6 +79,7 @@ class ServedViews:
         self._served: dict[str, ViewRecord] = {}
         self._refresh_lock = asyncio.Lock()
         self._refreshed_at = 0.0
+        self._last_update: _Update | None = None
         self.refresh_error: TransientError | None = None
         self._initial_names = {item.build: item.name for item in committed.catalog.definitions}
 
@@ -141,12 +149,24 @@ class ServedViews:
                     self._client.pins[self] = list_snapshot_ids(self._database.get_latest_views())
 
     def _swap_views(self, builds: Mapping[int, BuildReports], link_problem: str | None) -> ServingDirectory:
-        with self._database.publish_together():
-            return self._update_views(builds, link_problem)
-
-    def _update_views(self, builds: Mapping[int, BuildReports], link_problem: str | None) -> ServingDirectory:
+        """Most reads for transactions find the previous records. Statuses also depend on the time."""
         read_entries = partial(self._metadata.get_prefix, SERVING_PREFIX)
         entries = self._guard.read_current_records(read_entries) if self._guard else read_entries()
+        inputs = entries, link_problem, [item.report for item in builds.values()]
+        if (
+            not (update := self._last_update)
+            or update.inputs != inputs
+            or time.monotonic() > update.expires_at
+        ):
+            self._last_update = None
+            with self._database.publish_together():
+                directory = self._update_views(entries, builds, link_problem)
+            self._last_update = update = _Update(inputs, directory, time.monotonic() + _POLL_INTERVAL / 2)
+        return update.directory
+
+    def _update_views(
+        self, entries: Mapping[str, Entry], builds: Mapping[int, BuildReports], link_problem: str | None
+    ) -> ServingDirectory:
         stored = decode_served_records(entries)
         if self._guard:
             self._guard.check_versions(self._served.values(), stored.values())
