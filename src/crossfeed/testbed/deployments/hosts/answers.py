@@ -14,7 +14,7 @@ import psycopg
 
 from crossfeed.testbed.environment import FREIGHT_VIEW_NAME
 from crossfeed.testbed.mixes.fair import FairMix
-from crossfeed.testbed.runner.clients import SqlClient
+from crossfeed.testbed.runner.clients import SqlClient, is_overload_error
 from crossfeed.testbed.runner.history import Answer, History, Read, format_row
 from crossfeed.testbed.runner.recorder import read_positions
 from crossfeed.testbed.runner.scenario import Scenario
@@ -55,9 +55,14 @@ class AnswerSampler(SqlClient):
                 if family_counts[family] == _ANSWERS_PER_FAMILY:
                     continue
                 count_sql = f"SELECT count(*) FROM {FREIGHT_VIEW_NAME} WHERE {extract_filter(sql)}"
-                [(row_count,)] = connection.execute(count_sql.encode())
-                if row_count <= _MAX_MATCHING_ROW_COUNT:
-                    rows = list(map(format_row, connection.execute(sql.encode())))
-                    answers.append(Answer(family, sql, invoked_at, read, rows))
-                    family_counts[family] += 1
+                try:
+                    with connection.transaction():  # A savepoint.
+                        [(row_count,)] = connection.execute(count_sql.encode())
+                        if row_count <= _MAX_MATCHING_ROW_COUNT:
+                            rows = list(map(format_row, connection.execute(sql.encode())))
+                            answers.append(Answer(family, sql, invoked_at, read, rows))
+                            family_counts[family] += 1
+                except psycopg.Error as error:
+                    if not is_overload_error(error):
+                        raise
         self.answers = answers
