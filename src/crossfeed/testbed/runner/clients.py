@@ -37,11 +37,6 @@ def run_in_threads(functions: Sequence[Task]) -> Iterator[None]:
         future.result()
 
 
-def is_overload_error(error: psycopg.Error) -> bool:
-    """Return whether `error` has the class "insufficient resources", after which a session goes on."""
-    return (error.sqlstate or "").startswith("53")
-
-
 class SqlClient(ABC):
     """Repeats a request on one connection. After an error it connects to the next of `urls`.
 
@@ -137,7 +132,7 @@ class Analyst(SqlClient):
             if connection.broken:  # It may have broken at any time while it was idle.
                 invoked_at = self._verified_at
             message = str(error)
-            if self._is_checked or not is_overload_error(error):
+            if self._is_checked or not isinstance(error, psycopg.errors.InsufficientResources):
                 raise
             self._history.client_errors.append(error.diag.message_primary or message)
         finally:

@@ -14,7 +14,7 @@ import psycopg
 
 from crossfeed.testbed.environment import FREIGHT_VIEW_NAME
 from crossfeed.testbed.mixes.fair import FairMix
-from crossfeed.testbed.runner.clients import SqlClient, is_overload_error
+from crossfeed.testbed.runner.clients import SqlClient
 from crossfeed.testbed.runner.history import Answer, History, Read, format_row
 from crossfeed.testbed.runner.recorder import read_positions
 from crossfeed.testbed.runner.scenario import Scenario
@@ -32,7 +32,7 @@ def extract_filter(sql: str) -> str:
 
 
 class AnswerSampler(SqlClient):
-    """Reads `answers` once, from the last of `urls` and from the Unix time `due_at` on."""
+    """Reads `answers` once, from the last of `urls`, from the Unix time `due_at` on. An error ends them."""
 
     def __init__(self, urls: Sequence[str], history: History, scenario: Scenario, due_at: float) -> None:
         super().__init__(urls, -1, history)
@@ -47,7 +47,7 @@ class AnswerSampler(SqlClient):
     def _send_request(self, connection: psycopg.Connection) -> None:
         if self.answers:
             return
-        invoked_at, answers, family_counts = time.time(), [], Counter[str]()
+        invoked_at, family_counts = time.time(), Counter[str]()
         with connection.transaction():
             positions = read_positions(connection)
             read = Read("answer sampler", self._gateway_index, invoked_at, time.time(), positions)
@@ -55,14 +55,8 @@ class AnswerSampler(SqlClient):
                 if family_counts[family] == _ANSWERS_PER_FAMILY:
                     continue
                 count_sql = f"SELECT count(*) FROM {FREIGHT_VIEW_NAME} WHERE {extract_filter(sql)}"
-                try:
-                    with connection.transaction():  # A savepoint.
-                        [(row_count,)] = connection.execute(count_sql.encode())
-                        if row_count <= _MAX_MATCHING_ROW_COUNT:
-                            rows = list(map(format_row, connection.execute(sql.encode())))
-                            answers.append(Answer(family, sql, invoked_at, read, rows))
-                            family_counts[family] += 1
-                except psycopg.Error as error:
-                    if not is_overload_error(error):
-                        raise
-        self.answers = answers
+                [(row_count,)] = connection.execute(count_sql.encode())
+                if row_count <= _MAX_MATCHING_ROW_COUNT:
+                    rows = list(map(format_row, connection.execute(sql.encode())))
+                    self.answers.append(Answer(family, sql, invoked_at, read, rows))
+                    family_counts[family] += 1
