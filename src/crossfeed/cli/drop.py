@@ -64,6 +64,7 @@ from crossfeed.storage.records import (
     read_view_snapshot,
 )
 from crossfeed.storage.serving_records import SERVING_PREFIX
+from crossfeed.storage.subscription_records import SUBSCRIPTION_PREFIX
 from crossfeed.storage.two_phase_store import TwoPhaseMetadataStore
 
 _STARTED_DROP_NAME = "drop-started"  # Identifies a lost pipeline once its reachable slots are gone.
@@ -72,6 +73,7 @@ _KEY_PREFIXES = (
     "views/",
     DEFINITIONS_PREFIX,
     SERVING_PREFIX,
+    SUBSCRIPTION_PREFIX,
     CAPTURE_RECORD_PREFIX,
     EXPORT_RECORD_PREFIX,
     QUERY_BUDGET_PREFIX,

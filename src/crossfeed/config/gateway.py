@@ -78,6 +78,7 @@ class GatewayConfig(Section):
         statement_timeout_seconds: The default of a session's `statement_timeout`. 0 means no timeout.
         transaction_timeout_seconds: How long a transaction may hold its snapshot, which keeps replaced
             rows from being reclaimed.
+        history_seconds: How long a subscription can resume from a version that it was sent.
     """
 
     users: dict[str, UserConfig] = {}
@@ -98,6 +99,7 @@ class GatewayConfig(Section):
     queue_timeout_seconds: float = Field(default=10.0, ge=0)
     statement_timeout_seconds: float = Field(default=600.0, ge=0)
     transaction_timeout_seconds: float = Field(default=1800.0, gt=0)
+    history_seconds: float = Field(default=600.0, ge=0, le=86_000)
 
     @model_validator(mode="after")
     def check_tls_files(self) -> Self:

@@ -77,6 +77,7 @@ class ViewStatus(msgspec.Struct, frozen=True):
         errors: Those of the newest version, which may be unpublished.
         unserved_sources: The sources of a published version, while this node serves none.
         group_name: Empty if the view runs alone.
+        manifest: The fields of the version's `ManifestRef`.
     """
 
     name: str
@@ -87,3 +88,4 @@ class ViewStatus(msgspec.Struct, frozen=True):
     errors: ViewErrors = NO_ERRORS
     unserved_sources: tuple[str, ...] = ()
     group_name: str = ""
+    manifest: tuple[int, str, int] | None = None

@@ -23,6 +23,7 @@ from crossfeed.serving.sql.result_cache import ResultCache
 from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.store.database import QueryDatabase, ViewStates
 from crossfeed.serving.store.view_state import SnapshotScope
+from crossfeed.serving.subscriptions.history import SubscriptionHistory
 from crossfeed.storage.records import ShardId
 
 _METADATA_SLOT_COUNT = 4
@@ -73,6 +74,7 @@ class ReaderContext:
         self.idle_streams = IdleStreams(self.database)
         self.activity = ActivityRegistry()
         self.definitions = StoredDefinitions()
+        self.subscription_history: SubscriptionHistory | None = None
 
     def wait_for_writer(self, cancellation: Cancellation, request: Any) -> Any:
         """Like `ask_writer`, for a session's thread."""

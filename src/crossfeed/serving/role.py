@@ -45,6 +45,7 @@ from crossfeed.serving.store.instance import choose_process_count, get_row_bytes
 from crossfeed.serving.store.version_bounds import UpperBoundWriter
 from crossfeed.serving.store.view_state import SnapshotScope
 from crossfeed.serving.store.view_store import ViewStore
+from crossfeed.serving.subscriptions.history import SubscriptionHistory
 from crossfeed.serving.warmup import compile_store_kernels
 from crossfeed.serving.wire.connections import (
     accept_clients,
@@ -268,6 +269,8 @@ def _serve_views(
     definitions = DefinitionService(
         node.storage.metadata, link, lambda value: pool.publisher.set_roots({Root.DEFINITIONS: value})
     )
+    history = SubscriptionHistory(node.storage, store.buffer_pool, node.config.gateway.history_seconds)
+    pool.publisher.set_roots({Root.SUBSCRIPTION_HISTORY: history})
     pool.handle_message, pool.handle_exit = handle_reader_message, router.remove_reader
     watcher.subscribe(lambda config: pool.publisher.set_roots({Root.USERS: config.gateway.users}))
     return asyncio.gather(

@@ -364,6 +364,7 @@ class RunFragment(_Message, frozen=True):
     attempt_id: int = 0
     returns_summaries: bool = False
     row_filter: str = ""
+    subtracted_id: SnapshotId | None = None
 
 
 class CancelFragment(_Message, frozen=True):
@@ -385,6 +386,7 @@ class FragmentDone(_Message, frozen=True):
         outcome: `unavailable` if the node has yet to reach the snapshot, and `lost` if it is past it.
         error: The SQLSTATE, message and hint of a query that has `failed`.
         methods: The flags of `serving.administration.usage.Method`.
+        layout_id: Identifies the two versions in the node's memory, if the request has a `subtracted_id`.
     """
 
     outcome: Literal["complete", "failed", "unavailable", "lost"]
@@ -392,6 +394,7 @@ class FragmentDone(_Message, frozen=True):
     error: tuple[str, str, str | None] | None = None
     methods: int = 0
     cpu_seconds: float = 0.0
+    layout_id: str = ""
 
 
 class SynchronizeReplica(_Message, frozen=True):

@@ -7,8 +7,10 @@ time. While statements hold admission slots, each gets an equal share of the pro
 import threading
 import time
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntFlag
+
+from crossfeed.storage.serving_records import QueryShard
 
 
 class Method(IntFlag):
@@ -21,11 +23,15 @@ class Method(IntFlag):
 
 @dataclass(slots=True)
 class StatementUsage:
-    """`metered_thread_seconds` is the part of the calling thread's CPU time that `cpu_seconds` includes."""
+    """`metered_thread_seconds` is the part of the calling thread's CPU time that `cpu_seconds` includes.
+
+    `layouts` has the `FragmentDone.layout_id` of each shard that has returned one.
+    """
 
     cpu_seconds: float = 0.0
     metered_thread_seconds: float = 0.0
     methods: int = 0
+    layouts: set[tuple[QueryShard, str]] = field(default_factory=set)
 
 
 _current_usage: ContextVar[StatementUsage | None] = ContextVar("usage", default=None)
@@ -40,6 +46,11 @@ def add_usage(methods: int, cpu_seconds: float = 0.0) -> None:
     if usage := _current_usage.get():
         usage.methods |= int(methods)
         usage.cpu_seconds += cpu_seconds
+
+
+def add_layout(shard: QueryShard, layout_id: str) -> None:
+    if layout_id and (usage := _current_usage.get()):
+        usage.layouts.add((shard, layout_id))
 
 
 class CpuMeter:

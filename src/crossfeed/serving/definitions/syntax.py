@@ -24,12 +24,12 @@ def parse_definition(stream: TokenStream, keyword: str) -> DefineView | DropView
     if not (kind := stream.accept("materialized view", "view")):
         return None
     if keyword == "drop":
-        skips_missing, names = bool(stream.accept("if exists")), [_parse_name(stream)]
+        skips_missing, names = bool(stream.accept("if exists")), [parse_view_name(stream)]
         while stream.accept(","):
-            names.append(_parse_name(stream))
+            names.append(parse_view_name(stream))
         cascades = stream.accept("cascade", "restrict") == "cascade"
         return DropViews(tuple(names), kind != "view", skips_missing, cascades)
-    skips_existing, name = not replaces and bool(stream.accept("if not exists")), _parse_name(stream)
+    skips_existing, name = not replaces and bool(stream.accept("if not exists")), parse_view_name(stream)
     column_list = join_tokens(stream.take_until("as", "with"))
     stream.expect("as")
     tokens = stream.take_remainder()
@@ -42,7 +42,7 @@ def parse_definition(stream: TokenStream, keyword: str) -> DefineView | DropView
     return DefineView(name, tokens, kind != "view", replaces, skips_existing)
 
 
-def _parse_name(stream: TokenStream) -> str:
+def parse_view_name(stream: TokenStream) -> str:
     parts = [stream.take_token()]
     while stream.accept("."):
         parts.append(stream.take_token())

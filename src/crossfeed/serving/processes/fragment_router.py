@@ -16,7 +16,7 @@ from crossfeed.serving.processes.channel import ChannelClosedError
 from crossfeed.serving.processes.pool import ReaderPool, ReaderProcess
 from crossfeed.serving.sharding.fragment_server import RowSender
 from crossfeed.serving.store.sharing import Update
-from crossfeed.serving.store.stored_table import TableVersion
+from crossfeed.serving.subscriptions.differences import FragmentInput
 
 _MAX_ATTEMPT_COUNT = 2  # The fragment may be what ends the readers.
 
@@ -37,7 +37,7 @@ class FragmentRouter:
         pool.handle_message = self._forward_rows
 
     async def run_fragment(
-        self, request: RunFragment, version: TableVersion, send_rows: RowSender
+        self, request: RunFragment, version: FragmentInput, send_rows: RowSender
     ) -> FragmentDone:
         self._fragments[fragment_id := next(self._fragment_ids)] = fragment = _Fragment(send_rows)
         try:
@@ -56,7 +56,7 @@ class FragmentRouter:
         return FragmentDone("failed", error=(SqlState.CANNOT_CONNECT_NOW, message, "its log shows the cause"))
 
     def _send_fragment(
-        self, reader: ReaderProcess, fragment_id: int, request: RunFragment, version: TableVersion
+        self, reader: ReaderProcess, fragment_id: int, request: RunFragment, version: FragmentInput
     ) -> asyncio.Future[FragmentDone]:
         def send_request(update: Update) -> asyncio.Future[FragmentDone]:
             return reader.channel.request(messages.ExecuteFragment(fragment_id, request, update))

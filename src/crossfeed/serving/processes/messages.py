@@ -20,6 +20,7 @@ class Root(Enum):
     USERS = 1
     QUERY_NODES = 2
     DEFINITIONS = 3
+    SUBSCRIPTION_HISTORY = 9
 
 
 @dataclass(frozen=True)

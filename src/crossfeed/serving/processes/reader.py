@@ -217,6 +217,8 @@ class _Reader:
             self._sessions.set_users(roots[Root.USERS])
         if Root.DEFINITIONS in roots and self._sessions:
             self._sessions.set_definitions(roots[Root.DEFINITIONS])
+        if Root.SUBSCRIPTION_HISTORY in roots and self._sessions:
+            self._sessions.set_subscription_history(roots[Root.SUBSCRIPTION_HISTORY])
         if Root.QUERY_NODES in roots and self._query_nodes:
             self._query_nodes.set_nodes(roots[Root.QUERY_NODES])
 

@@ -26,7 +26,7 @@ from crossfeed.cluster.transport.messages import (
 from crossfeed.cluster.transport.network import Network
 from crossfeed.model.errors import TransientError
 from crossfeed.model.status import SnapshotId
-from crossfeed.serving.administration.usage import add_usage
+from crossfeed.serving.administration.usage import add_layout, add_usage
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sharding.spool import ChunkLocation, Spool
 from crossfeed.storage.serving_records import QueryNodeEntry, QueryShard
@@ -216,7 +216,10 @@ class QueryNodeClient:
     ) -> None:
         """Try each replica once, and add the outcome to `results` or `lost_shards`."""
         outcomes = set()
-        for node in order_replicas(self._list_connected(request.shard), affinity):
+        nodes = order_replicas(self._list_connected(request.shard), affinity)
+        if request.subtracted_id:  # Both sides of a delta must come from one replica.
+            nodes = sorted(nodes, key=lambda node: hash((node.entry, request.view_name)))
+        for node in nodes:
             attempt, was_connected = _Attempt(spool), node.is_connected
             outcome = await self._run_on_node(node, request, attempt)
             if outcome == "complete":
@@ -251,6 +254,7 @@ class QueryNodeClient:
             node.running_count -= 1
             del self._attempts[attempt_id]
         add_usage(reply.methods, reply.cpu_seconds)
+        add_layout(request.shard, reply.layout_id)
         if attempt.error:
             raise attempt.error
         if reply.error:

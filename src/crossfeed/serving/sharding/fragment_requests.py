@@ -4,11 +4,13 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from functools import partial
 
+from msgspec.structs import replace
+
 from crossfeed.cluster.transport.connection import Connection
 from crossfeed.cluster.transport.messages import Done, FragmentDone, RunFragment
 from crossfeed.serving.sharding.fragment_server import RowSender
 from crossfeed.serving.sharding.snapshots import SnapshotMissingError, SnapshotPool
-from crossfeed.serving.store.stored_table import TableVersion
+from crossfeed.serving.subscriptions.differences import FragmentInput, VersionPair
 
 
 class FragmentRequests:
@@ -16,7 +18,7 @@ class FragmentRequests:
 
     def __init__(
         self,
-        run_fragment: Callable[[RunFragment, TableVersion, RowSender], Coroutine[None, None, FragmentDone]],
+        run_fragment: Callable[[RunFragment, FragmentInput, RowSender], Coroutine[None, None, FragmentDone]],
     ) -> None:
         self._run_fragment = run_fragment
         self._tasks: dict[tuple[Connection, int], asyncio.Task[FragmentDone]] = {}
@@ -25,14 +27,19 @@ class FragmentRequests:
         self, connection: Connection, request: RunFragment, snapshots: SnapshotPool
     ) -> FragmentDone:
         try:
-            version = snapshots.get_version(request.view_name, request.snapshot_id)
+            version: FragmentInput = (own := snapshots.get_version(request.view_name, request.snapshot_id))
+            if request.subtracted_id:
+                version = VersionPair(own, snapshots.get_version(request.view_name, request.subtracted_id))
         except SnapshotMissingError as error:
             return FragmentDone("lost" if error.is_lost else "unavailable")
         key, send_rows = (connection, request.attempt_id), partial(connection.request, reply_type=Done)
         self._tasks[key] = task = asyncio.create_task(self._run_fragment(request, version, send_rows))
         try:
             await asyncio.wait([task])
-            return FragmentDone("unavailable") if task.cancelled() else task.result()
+            reply = FragmentDone("unavailable") if task.cancelled() else task.result()
+            if isinstance(version, VersionPair) and reply.outcome == "complete":
+                return replace(reply, layout_id=version.get_layout_id())
+            return reply
         finally:  # The handler is cancelled when the gateway's connection closes.
             self._tasks.pop(key).cancel()
 

@@ -27,6 +27,7 @@ from crossfeed.serving.sql.templates.fallback_runner import FALLBACK_FUNCTION
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.instance import QUERY_NICENESS
 from crossfeed.serving.store.stored_table import TableVersion
+from crossfeed.serving.subscriptions.differences import FragmentInput, resolve_version
 from crossfeed.serving.watchdog import watch_queries
 from crossfeed.serving.wire.chunks import VECTOR_ROW_COUNT, read_chunk
 
@@ -62,13 +63,16 @@ class FragmentServer:
         await watch_queries(self._database, lambda: list(self._running))
 
     async def run_fragment(
-        self, request: RunFragment, version: TableVersion, send_rows: RowSender
+        self, request: RunFragment, version: FragmentInput, send_rows: RowSender
     ) -> FragmentDone:
         """Cancelling this cancels the query."""
         self._running.add(cancellation := Cancellation(request.user_name))
 
         def measure_request() -> FragmentDone:
-            usage, visible = start_usage(), filter_version(self._database, version, request.row_filter)
+            usage, visible = (
+                start_usage(),
+                filter_version(self._database, resolve_version(version), request.row_filter),
+            )
             reply = self._execute_request(request, visible, send_rows, cancellation)
             return replace(reply, methods=usage.methods, cpu_seconds=usage.cpu_seconds)
 

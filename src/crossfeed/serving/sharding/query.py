@@ -57,6 +57,7 @@ from crossfeed.serving.sharding.spool import ByteBudget, Spool
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, get_duckdb_type
 from crossfeed.serving.store.instance import create_spill_directory
 from crossfeed.serving.store.view_state import ViewStates
+from crossfeed.serving.subscriptions.differences import get_subtracted_id
 from crossfeed.serving.wire.pg_types import ResultColumn
 
 _DATA_EXCEPTION_CLASS = "22"
@@ -296,6 +297,7 @@ class ShardedQuery(PlanRunner):
             self._cancellation.user_name,
             returns_summaries=kind == "summarized groups",
             row_filter=get_row_filter(self._views[view_name]),
+            subtracted_id=get_subtracted_id(self._views[view_name]),
         )
         self._slot.close()
         gathering = query_nodes.gather_rows(request, spool, kind == "groups", fragment.affinity)

@@ -8,6 +8,7 @@ from crossfeed.config.sql_views import DropViews
 from crossfeed.serving.definitions.syntax import DefineView, parse_definition
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.lexer import Token, TokenKind, TokenStream, join_tokens, tokenize_sql
+from crossfeed.serving.subscriptions.syntax import Subscribe, parse_subscription
 from crossfeed.serving.wire.encoding import CopyFormat
 
 _QUERY_KEYWORDS = {
@@ -146,6 +147,7 @@ Command = (
     | Control
     | DefineView
     | DropViews
+    | Subscribe
 )
 
 
@@ -188,6 +190,9 @@ def _parse_query(tokens: list[Token], prefix: str = "") -> Query:
         raise build_read_only_error(keyword.upper())
     if keyword in _UNSUPPORTED_KEYWORDS:
         raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, f"{keyword.upper()} is not supported")
+    if keyword == "subscribe":
+        hint = "write COPY (SUBSCRIBE view) TO STDOUT, or DECLARE name CURSOR FOR SUBSCRIBE view"
+        raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, "SUBSCRIBE needs COPY or a cursor", hint)
     if keyword not in _QUERY_KEYWORDS:
         raise stream.build_syntax_error()
     return Query(tokens, prefix)
@@ -339,7 +344,11 @@ def _parse_declare(stream: TokenStream, _: str) -> Command:
     stream.expect("cursor")
     is_holdable = stream.accept("with hold", "without hold") == "with hold"
     stream.expect("for")
-    return DeclareCursor(name, _parse_query(stream.take_remainder()), "binary" in options, is_holdable)
+    if subscribe := parse_subscription(tokens := stream.take_remainder()):
+        if is_holdable:
+            raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, "a subscription's cursor cannot be WITH HOLD")
+        return replace(subscribe, cursor_name=name, is_binary="binary" in options)
+    return DeclareCursor(name, _parse_query(tokens), "binary" in options, is_holdable)
 
 
 def _parse_fetch(stream: TokenStream, keyword: str) -> Command:
@@ -369,6 +378,12 @@ def _parse_copy(stream: TokenStream, _: str) -> Command:
     parenthesized = source[len(table) + 1 : -1]
     if table:
         query = build_query(f"SELECT {join_tokens(parenthesized) or '*'} FROM {join_tokens(table)}")
+    elif subscribe := parse_subscription(parenthesized):
+        if (copy_format := _parse_copy_format(stream)).name == "binary":
+            raise SqlError(
+                SqlState.FEATURE_NOT_SUPPORTED, "a binary subscription needs a cursor instead of COPY"
+            )
+        return replace(subscribe, copy_format=copy_format)
     else:
         query = _parse_query(parenthesized)
     return CopyOut(query, _parse_copy_format(stream))

@@ -31,6 +31,7 @@ from crossfeed.serving.sql.lookups import Lookup
 from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.front_end import FrontEnd
 from crossfeed.serving.sql.transaction import ReadTransaction
+from crossfeed.serving.subscriptions.differences import DifferenceState
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.chunks import VECTOR_ROW_COUNT, ChunkEncoder, RowFormat, expand_format_flags
 from crossfeed.serving.wire.encoding import (
@@ -122,7 +123,13 @@ class QueryExecution:
                 check_row_filter(views[name], explains=True)
             compute_result = partial(self._compute_result, prefix, query, row_format)
             snapshot_ids = frozenset(views[name].status.snapshot_id for name in references.view_names)
-            if references.is_deterministic and snapshot_ids and all(snapshot_ids) and not prefix:
+            is_partial = any(isinstance(views[name], DifferenceState) for name in references.view_names)
+            if (
+                references.is_deterministic
+                and snapshot_ids
+                and all(snapshot_ids)
+                and not (prefix or is_partial)
+            ):
                 inputs = (
                     snapshot_ids,
                     tuple(get_row_filter(views[name]) for name in sorted(references.view_names)),

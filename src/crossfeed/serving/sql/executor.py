@@ -1,6 +1,7 @@
 """Executes one session's commands: transactions, portals, cursors and COPY."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextlib import closing
 from dataclasses import dataclass, field, replace
 from enum import Enum
 from functools import partial
@@ -34,8 +35,11 @@ from crossfeed.serving.sql.cursor_time_zones import convert_time_zone
 from crossfeed.serving.sql.lexer import Token
 from crossfeed.serving.sql.reader import SnapshotReader
 from crossfeed.serving.sql.settings import REPORTED_NAMES, SessionSettings, SettingsState
+from crossfeed.serving.subscriptions.subscription import Subscription
+from crossfeed.serving.subscriptions.syntax import Subscribe
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.chunks import RowFormat, expand_format_flags
+from crossfeed.serving.wire.copy_out import start_copy
 from crossfeed.serving.wire.encoding import encode_copy_rows, encode_data_rows, get_contiguous_bytes
 from crossfeed.serving.wire.pg_types import PgType, ResultColumn
 from crossfeed.serving.wire.protocol import ClientSocket, encode_string
@@ -102,6 +106,7 @@ class Portal:
     cursor: DeclareCursor | None = None
     is_held: bool = False
     was_executed: bool = False
+    subscription: Subscription | None = None
     statement: PreparedStatement | None = None
     number: int = 0
     time_zone: str | None = None
@@ -116,11 +121,16 @@ class Executor:
     settings: SessionSettings
     cancellation: Cancellation
     activity: SessionActivity
+    open_subscription: Callable[[Subscribe], Subscription]
     status: TransactionStatus = TransactionStatus.IDLE
     statements: dict[str, PreparedStatement] = field(default_factory=dict)
     portals: dict[str, Portal] = field(default_factory=dict)
     _savepoints: list[tuple[str | None, SettingsState, int]] = field(default_factory=list)
     _portal_count: int = 0
+
+    def get_subscription_deadline(self) -> float | None:
+        subscriptions = (portal.subscription for portal in self.portals.values())
+        return min((item.deadline for item in subscriptions if item), default=None) if self.portals else None
 
     def check_command_allowed(self, command: Command | None) -> None:
         ends_failure = isinstance(command, EndTransaction) or (
@@ -195,6 +205,8 @@ class Executor:
     def close_portal(self, name: str) -> None:
         if (portal := self.portals.pop(name, None)) and portal.stream:
             portal.stream.close()
+        if portal and portal.subscription:
+            portal.subscription.close()
 
     def close_portals(self, kept_count: int = 0) -> None:
         """Close all but those among the session's first `kept_count`."""
@@ -254,6 +266,23 @@ class Executor:
                     self.client.write_message(b"s")
                     return
                 tag = "SHOW" if isinstance(command, Show) else f"SELECT {row_count}"
+            case Fetch() if subscription := self.get_portal(command.name).subscription:
+                flags = self._open_cursor(command.name, portal.binary_flags).binary_flags or ()
+                client = None if command.tag == "MOVE" else self.client
+                row_count = subscription.write_rows(client, command.row_count, flags, encode_data_rows)
+                tag = f"{command.tag} {row_count}"
+            case Subscribe(copy_format=None):
+                self._require_transaction("DECLARE CURSOR")
+                self.add_portal(command.cursor_name, cursor := Portal(command))
+                try:
+                    cursor.subscription = self.open_subscription(command)
+                except SqlError:
+                    self.close_portal(command.cursor_name)
+                    raise
+                cursor.columns, tag = cursor.subscription.columns, "DECLARE CURSOR"
+            case Subscribe():
+                with closing(self.open_subscription(command)) as subscription:
+                    subscription.copy_rows(self.client, command)
             case Fetch():
                 cursor = self._open_cursor(command.name, portal.binary_flags)
                 stream, is_discarded = self._start_portal(cursor), command.tag == "MOVE"
@@ -399,11 +428,14 @@ class Executor:
     def _open_cursor(self, name: str, binary_flags: Sequence[bool] | None) -> Portal:
         """Return the cursor `name`. Its rows are encoded once, so the first FETCH fixes the format."""
         portal = self.get_portal(name)
-        if not isinstance(portal.command, Query):
+        if not (isinstance(portal.command, Query) or portal.subscription):
             raise SqlError(SqlState.INVALID_CURSOR_NAME, f'portal "{name}" is not a cursor')
         if portal.binary_flags is None:
             portal.binary_flags = binary_flags
-        self._start_portal(portal)
+        if not isinstance(portal.command, Subscribe):
+            self._start_portal(portal)
+        elif portal.binary_flags is None:
+            portal.binary_flags = [portal.command.is_binary]
         expand_flags = partial(expand_format_flags, count=len(portal.columns or ()))
         if binary_flags is not None and expand_flags(binary_flags) != expand_flags(portal.binary_flags or ()):
             raise SqlError(
@@ -416,11 +448,7 @@ class Executor:
         encode_rows = partial(encode_copy_rows, copy_format=command.format)
         columns, stream = self.reader.start_query(command.query, RowFormat([is_binary], encode_rows))
         try:
-            formats = is_binary.to_bytes(2) * len(columns)
-            self.client.write_message(b"H", is_binary.to_bytes(1) + len(columns).to_bytes(2) + formats)
-            if command.format.has_header:
-                names = [pa.array([column.name], pa.large_binary()) for column in columns]
-                self.client.write_bytes(get_contiguous_bytes(encode_rows(names)))
+            start_copy(self.client, columns, command.format)
             # Clients expect the binary header in the same message as the first row, or as the trailer.
             prefix = _BINARY_COPY_HEADER if is_binary else b""
             row_count = 0

@@ -123,6 +123,11 @@ class ReadTransaction:
         if self._context.query_nodes:
             self._context.query_nodes.pins.pop(self, None)
 
+    def adopt_snapshot(self, views: ViewStates) -> None:
+        """Begin a transaction that reads `views`. The caller keeps them on the query nodes."""
+        self.end_transaction()
+        self._snapshot, self.is_pinned = filter_views(self._database, views, self._login.row_filters), True
+
     def confirm_version(self, scope: SnapshotScope) -> SnapshotConfirmation | None:
         if not self._context.confirm_version:
             return None

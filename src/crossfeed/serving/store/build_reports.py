@@ -3,7 +3,7 @@
 import time
 from collections.abc import Iterable
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from crossfeed.cluster.coordinator.builds.transitions import describe_repair
 from crossfeed.cluster.coordinator.builds.upgrades import describe_unchecked_build
@@ -105,6 +105,7 @@ class BuildReports:
             snapshot_id,
             self.report.record.latest.errors,
             group_name=record.group_name,
+            manifest=astuple(record.manifest),
         )
 
     def _find_pipeline_error(self) -> str:

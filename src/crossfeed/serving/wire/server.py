@@ -20,6 +20,7 @@ from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.definitions.service import StoredDefinitions
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, translate_transient_errors
+from crossfeed.serving.subscriptions.history import SubscriptionHistory
 from crossfeed.serving.watchdog import watch_queries
 from crossfeed.serving.wire.protocol import ClientSocket
 from crossfeed.serving.wire.session import Session
@@ -126,6 +127,9 @@ class SessionServer:
 
     def set_definitions(self, definitions: StoredDefinitions) -> None:
         self._context.definitions = definitions
+
+    def set_subscription_history(self, history: SubscriptionHistory) -> None:
+        self._context.subscription_history = history
 
     def set_users(self, users: dict[str, UserConfig]) -> None:
         """Also end each session whose user has lost a right. Any thread may call this."""

@@ -5,6 +5,7 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from crossfeed.columnar.allocators import release_free_memory
 from crossfeed.serving.administration.activity import SessionActivity
@@ -24,6 +25,7 @@ from crossfeed.serving.sql.executor import Executor, Portal, TransactionStatus
 from crossfeed.serving.sql.lexer import split_statements
 from crossfeed.serving.sql.reader import SnapshotReader
 from crossfeed.serving.sql.settings import REPORTED_NAMES, SessionSettings
+from crossfeed.serving.subscriptions.subscription import CLIENT_TIMEOUT_SECONDS, Subscription
 from crossfeed.serving.wire.chunks import expand_format_flags
 from crossfeed.serving.wire.protocol import ClientSocket, MessageBody, encode_string
 from crossfeed.serving.wire.startup import Login
@@ -64,7 +66,10 @@ class Session:
             cancellation,
             lambda: self._settings.peek_value("application_name"),
         )
-        self._executor = Executor(client, self._reader, self._settings, cancellation, self._activity)
+        open_subscription = partial(Subscription, context, login, self._settings, cancellation)
+        self._executor = Executor(
+            client, self._reader, self._settings, cancellation, self._activity, open_subscription
+        )
         self._reported_values: dict[str, str] = {}
         self._checked_values: dict[str, str] = {}
         self._is_statement_running = False
@@ -113,11 +118,16 @@ class Session:
                 if self._transaction.has_running_stream:
                     check_at = time.monotonic() + _IDLE_CHECK_INTERVAL
                     self._client.deadline = min(self._client.deadline or math.inf, check_at)
+                if fetch_deadline := self._executor.get_subscription_deadline():
+                    self._client.deadline = min(self._client.deadline or math.inf, fetch_deadline)
                 try:
                     return self._client.read_message()
                 except TimeoutError as error:
                     if error.errno:
                         raise
+                if fetch_deadline and time.monotonic() >= fetch_deadline:
+                    message = f"a subscription has not been fetched for {CLIENT_TIMEOUT_SECONDS:g} seconds"
+                    raise FatalSqlError(SqlState.ADMIN_SHUTDOWN, message, "resume it with AFTER")
                 self._transaction.expire_snapshot()
                 if self._idle_streams.is_over_limit(self._transaction):
                     self._is_statement_running = False

@@ -30,6 +30,7 @@ from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.packed_records import encode_group_record
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import ViewSnapshot, get_view_key
+from crossfeed.storage.subscription_records import read_subscription_pins
 
 _GARBAGE_COLLECTION_INTERVAL = 3.0
 _LISTING_DELAYS = (2.0, 600.0)
@@ -216,6 +217,7 @@ class GroupStore:
                 builds = self.record.outputs.keys()
                 arguments = (self._metadata, get_config(), builds, time.time())
                 pins = await asyncio.to_thread(read_export_pins, *arguments)
+                pins += await asyncio.to_thread(read_subscription_pins, self._metadata, builds, time.time())
                 pins += [*self._pins, *get_replica_pins()]
                 pins += self._list_reader_pins()
                 kept_names = {n for item in self._kept_manifests.values() for n in item.get_object_names()}

@@ -1,0 +1,1 @@
+"""SUBSCRIBE: the signed changes of a view, from version to version."""
