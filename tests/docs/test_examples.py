@@ -17,8 +17,9 @@ from tests.waiting import wait_until
 
 pytestmark = [pytest.mark.system, pytest.mark.slow]
 
-# The SQL on a source's page is that store's own.
-SQL_BLOCKS = list_blocks("sql", [page for page in PAGES if page.parent.name != "sources"])
+# The SQL on a source's page is that store's own. tests/system/team runs the definitions, which need a user.
+SQL_PAGES = [page for page in PAGES if page.parent.name != "sources" and page.name != "defining-views.md"]
+SQL_BLOCKS = list_blocks("sql", SQL_PAGES)
 SOURCE_TABLE_PATTERN = re.compile(r"(FROM|JOIN) (erp|tms|crm|warehouse)\.")
 QUERIES = [block for block in SQL_BLOCKS if not SOURCE_TABLE_PATTERN.search(block.values[0])]
 # Each view is named after its file and line.

@@ -212,11 +212,14 @@ class Config(Section):
                 raise ValueError(f"sources.{name} is not needed: a view that calls now() gets a clock source")
             if len(set(source.urls)) < len(source.urls):
                 raise ValueError(f"sources.{name}.urls lists a shard twice, which would double its rows")
-        for user_name, user in self.gateway.users.items():
-            if unknown := {name.lower() for name in user.views or ()} - {name.lower() for name in self.views}:
-                raise ValueError(
-                    f"gateway.users.{user_name}.views names {min(unknown)!r}, which is not a view"
-                )
+        # The file does not know the views that statements have defined.
+        has_sql_views = any(user.can_define_views for user in self.gateway.users.values())
+        for user_name, user in () if has_sql_views else self.gateway.users.items():
+            for key, listed in (("views", user.views or ()), ("row_filters", user.row_filters)):
+                if unknown := {name.lower() for name in listed} - {name.lower() for name in self.views}:
+                    raise ValueError(
+                        f"gateway.users.{user_name}.{key} names {min(unknown)!r}, which is not a view"
+                    )
         return self
 
     @model_validator(mode="after")

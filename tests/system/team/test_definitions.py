@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from tests.docs.manual import ROOT, list_blocks
 from tests.serving.gateway import DUCKDB_OPTIONS
 from tests.system.team.support import ORDERS_SQL
 
@@ -58,6 +59,14 @@ def test_materialized_view_is_maintained_replaced_and_dropped(shop, engineer):
         engineer.execute("DROP MATERIALIZED VIEW totals")
     engineer.execute("DROP MATERIALIZED VIEW totals CASCADE")
     assert fetch_rows(engineer, "SELECT view_name FROM crossfeed.views") == {("sales",): 1}
+
+
+@pytest.mark.parametrize("block", list_blocks("sql", [ROOT / "docs/guides/defining-views.md"]))
+def test_manuals_example_runs_in_postgres_dialect(shop, engineer, block):
+    with shop.connect("engineer") as connection:
+        connection.execute(block)
+        sql = "SELECT sum(amount) FROM orders WHERE amount > 50 GROUP BY customer_id ORDER BY 1 DESC LIMIT 10"
+        assert connection.execute("SELECT total FROM best_customers").fetchall() == shop.execute(sql)
 
 
 def test_saved_query_applies_the_callers_rights(shop, engineer):
