@@ -12,6 +12,12 @@ from tests.system.rebuild.support import Shop
 
 pytestmark = [pytest.mark.system, pytest.mark.slow]
 
+SHIFTED_CLOCK_PROGRAM = """
+import pathlib, sys, time
+if "clock" in sys.orig_argv:
+    get_true_time = time.time
+    time.time = lambda: get_true_time() + int(pathlib.Path(__file__).with_name("error").read_text())
+"""
 POSITION_SQL = "SELECT position FROM crossfeed.positions WHERE view_name = 'overdue' AND source = 'clock'"
 
 
@@ -64,3 +70,35 @@ def test_view_changes_with_the_time_of_its_position(tmp_path):
                 return read_with_deltalake(ExportConfig(url=path)).num_rows if is_table else 0
 
             pipeline.wait_for(lambda: count_exported_rows() > row_count)
+
+
+def test_unconfirmed_jump_makes_the_view_stale_and_a_reset_raises_the_generation(tmp_path):
+    def set_clock_error(seconds):
+        (tmp_path / "next").write_text(str(seconds))
+        (tmp_path / "next").rename(tmp_path / "error")
+
+    def wait_for_ids(*expected):
+        pipeline.wait_for(lambda: shop.read_rows("overdue") == {(item,): 1 for item in expected})
+        pipeline.wait_for_status("overdue", "fresh")
+
+    (tmp_path / "sitecustomize.py").write_text(SHIFTED_CLOCK_PROGRAM)
+    set_clock_error(7200)
+    with PostgresServer(tmp_path / "postgres") as server:
+        shop = Shop(server.url, tmp_path)
+        shop.execute("CREATE TABLE tasks (id int PRIMARY KEY, due_at timestamptz)")
+        shop.execute("INSERT INTO tasks VALUES (1, now() - interval '1 h'), (2, now() + interval '1 h')")
+        shop.views = {"overdue": "SELECT id FROM shop.tasks WHERE due_at < now()"}
+        shop.write_config()
+        shop.pipeline.environment["PYTHONPATH"] = str(tmp_path)
+        with shop.pipeline as pipeline:
+            wait_for_ids(1, 2)
+            set_clock_error(0)
+            wait_for_ids(1)
+            assert pipeline.read_generations("overdue", "clock") == [2]
+            set_clock_error(7200)
+            pipeline.wait_for_status("overdue", "stale", "shop differs by -7")
+            assert shop.read_rows("overdue") == {(1,): 1}
+            set_clock_error(0)
+            shop.execute("DELETE FROM tasks WHERE id = 1")
+            wait_for_ids()
+            assert pipeline.read_generations("overdue", "clock") == [2]
