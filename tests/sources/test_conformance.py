@@ -1,6 +1,7 @@
 """The promises of `crossfeed.sources.session`, checked for every connector against a real server."""
 
 import contextlib
+import time
 
 import pyarrow as pa
 import pytest
@@ -25,6 +26,14 @@ def test_backfill_under_writes_is_exact_at_every_checkpoint(replica, writer):
         replica.backfill(after_chunk=replica.read_batch)
         replica.check_rows()
         replica.follow_transactions(10)
+
+
+def test_server_reports_its_clock(store):
+    started_at, server_time, ended_at = time.time(), store.source.fetch_time(), time.time()
+    if store.source.context.config.type in ("delta", "iceberg"):
+        assert server_time is None
+    else:
+        assert started_at - 1 <= server_time <= ended_at
 
 
 def test_head_includes_every_acknowledged_commit(replica, writer):
