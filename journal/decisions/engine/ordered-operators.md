@@ -91,12 +91,12 @@ on a machine with a load of 60 to 100:
 
 `_nrt=False` changed nothing. An update reads and writes a cold page of 3 kB, whichever way it does so.
 
-The whole dataflow, in us a change, in two alternating rounds on a loaded machine:
+The whole dataflow, in us a change, in three alternating rounds on a loaded machine:
 
 | View | Before, 1M | Before, 10M | After, 1M | After, 10M | View rows a change, 1M and 10M |
 |---|---|---|---|---|---|
-| `lag` | 10.5, 8.4 | 17.8, 18.6 | 6.7, 7.3 | 11.1, 11.1 | 1.30, 1.49 |
-| `running-total` | 11.2, 11.3 | 21.1, 21.6 | 9.3, 9.0 | 18.1, 17.1 | 2.69, 3.87 |
+| `lag` | 10.5, 8.4, 9.3 | 17.8, 18.6, 18.0 | 6.7, 7.3, 7.1 | 11.1, 11.1, 10.1 | 1.30, 1.49 |
+| `running-total` | 11.2, 11.3, 11.6 | 21.1, 21.6, 22.9 | 9.3, 9.0, 8.3 | 18.1, 17.1, 16.9 | 2.69, 3.87 |
 
-Both sizes became cheaper, so the growth is still 1.5 to 1.7 times for `lag` and 1.9 for `running-total`. For each view row written it is 1.33 to 1.45, and 1.3. The rest is the
-workload: at 1M rows, a step's 20,000 changes fall on the last 50,000 rows, so many share a result and a page.
+Both sizes became cheaper, so the growth is still 1.4 to 1.7 times for `lag` and 1.9 to 2.0 for `running-total`. For each view row written it is 1.24 to 1.45, and 1.31 to 1.42. Much of the rest is the
+workload: at 1M rows, a step's updates fall mostly on the last 100,000 rows, so many share a result and a page.

@@ -33,8 +33,10 @@ class InputTable(NamedTuple):
     Attributes:
         path: Its name in view SQL. A view's has one part.
         refusals: By the name of one of `columns`, why the view may not use it.
+        varchar_names: The columns of the type `varchar`, which compare with `char(n)` as one.
     """
 
     path: tuple[str, ...]
     columns: tuple[Column, ...]
     refusals: tuple[tuple[str, str], ...] = ()
+    varchar_names: frozenset[str] = frozenset()

@@ -36,7 +36,8 @@ def translate_views(
                 Column(n, "INTEGER" if value.type == NULL_TYPE else value.type, get_stored_source_type(value))
                 for n, value in outputs.outputs
             )
-            return InputTable(path, tuple(columns))
+            varchar_names = frozenset(n for n, value in outputs.outputs if value.is_varchar)
+            return InputTable(path, tuple(columns), varchar_names=varchar_names)
 
         for name in parse_views(view_name, view_sql, sandbox):
             if isinstance(sql := view_sql[name], PostgresSql):
@@ -58,4 +59,6 @@ def _describe_source_table(path: tuple[str, ...], table: TableDescription) -> In
         and item.source_type.name != "C"
     }
     columns += [Column(name, "VARCHAR") for name in table.unsupported_columns]
-    return InputTable(path, tuple(columns), tuple((refusals | table.unsupported_columns).items()))
+    return InputTable(
+        path, tuple(columns), tuple((refusals | table.unsupported_columns).items()), table.varchar_columns
+    )

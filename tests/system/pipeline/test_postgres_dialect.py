@@ -12,7 +12,7 @@ SCHEMA_SQL = """
     CREATE TYPE size AS ENUM ('small', 'medium', 'large');
     CREATE TABLE items (
         id int PRIMARY KEY, owner citext, size size, code char(4), price numeric, cost numeric(8,2),
-        details jsonb, address inet
+        details jsonb, address inet, label varchar(9) DEFAULT '1 '
     );
     INSERT INTO items SELECT i, (ARRAY['Ann', 'ANN', 'bob'])[i % 3 + 1], (enum_range(NULL::size))[i % 4],
         i % 5, round(i / 7.0, i % 4), nullif(i % 6, 0), jsonb_build_object('count', i), '10.0.0.1'
@@ -22,7 +22,7 @@ TOTALS_SQL = """
     WITH items AS (SELECT * FROM shop.items)
     SELECT lower(owner) AS owner, size, code, count(DISTINCT owner) AS spellings, sum(price) AS total,
         avg(cost) AS mean, sum((details->>'count')::int) / 7 AS weeks, coalesce(max(cost), 0) AS highest
-    FROM items GROUP BY 1, 2, 3
+    FROM items WHERE label <> code GROUP BY 1, 2, 3
 """
 
 

@@ -9,6 +9,7 @@ SELECT name, s.* FROM customers c LEFT JOIN LATERAL (SELECT count(*), sum(amount
 SELECT name, s.order_id FROM customers c LEFT JOIN LATERAL (SELECT order_id FROM freight f WHERE f.customer_id = c.customer_id ORDER BY tier DESC, order_id LIMIT 1) s ON true
 SELECT DISTINCT ON (customer_id) customer_id, order_id, tier FROM freight ORDER BY customer_id, tier DESC, order_id
 SELECT * FROM (SELECT order_id, row_number() OVER (PARTITION BY city ORDER BY rate DESC, order_id) AS number FROM freight) s WHERE number = 1
+SELECT tier, count(amount / rate), max(amount / quantity) FROM freight GROUP BY tier
 SELECT tag, sum(amount) FROM freight, unnest(tags) tag GROUP BY tag
 SELECT order_id, tag, ordinal FROM freight LEFT JOIN LATERAL unnest(tags) WITH ORDINALITY AS u(tag, ordinal) ON true WHERE order_id < 10
 SELECT d::date, count(f.order_id) FROM generate_series(date '2023-10-31', current_date, interval '1 month') d LEFT JOIN freight f ON f.created_at::date = d::date GROUP BY 1

@@ -13,6 +13,9 @@ from crossfeed.model.schema import Column
 from crossfeed.model.types import SourceType, quote_identifier, quote_literal
 from crossfeed.serving.wire.pg_types import TYPES_BY_OID, describe_column
 
+VARCHAR_TYPE = SourceType("other", "character varying")
+"""Declares a source's column as `varchar`, for the analysis of a view's definition."""
+
 _SOURCE_TYPE_NAMES = {"citext": "citext", "char": "bpchar", "numeric": "numeric"}
 _SYSTEM_COLUMN_NAMES = {"cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"}
 _FIRST_ENUM_OID, _FIRST_TABLE_OID = 2**30, 3 * 2**29
@@ -154,6 +157,8 @@ def _list_create_statements(relation: Relation, enum_names: Mapping[SourceType, 
 
 def _get_declared_type(column: Column, enum_names: Mapping[SourceType, str]) -> str:
     if source_type := column.source_type:
+        if source_type == VARCHAR_TYPE:
+            return source_type.name
         if source_type.length:
             return f"character({source_type.length})"
         return enum_names.get(source_type) or _SOURCE_TYPE_NAMES.get(source_type.kind, "text")

@@ -6,6 +6,7 @@ assigned on output.
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 import msgspec
 
@@ -88,6 +89,8 @@ class ViewEmitter(QueryEmitter):
 
     def _translate_aggregate(self, call: Call) -> Expression:
         """The planner can subtract from its own sum of plain numerics, and not from the template's."""
+        # With its origin, a quotient would be split by a function that only a gateway has.
+        call.arguments = tuple(replace(x, origin=None) if x.type is NUMERIC else x for x in call.arguments)
         if call.function.signature not in ("sum(numeric)", "avg(numeric)") or call.arguments[0].precision:
             return super()._translate_aggregate(call)
         argument = f"CAST({call.arguments[0].sql} AS numeric)"

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from crossfeed.model.dialects import InputTable, PostgresSql
 from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier
 from crossfeed.planner.postgres_tables import VIEW_SCHEMA, find_table_names
 from crossfeed.planner.sandbox import get_empty_sandbox
@@ -25,7 +26,7 @@ from crossfeed.serving.sql.analysis.conversion import convert_tree
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
 from crossfeed.serving.sql.postgres.analyzer import Analyzer, Caller
 from crossfeed.serving.sql.postgres.clock import ClockWordReplacer
-from crossfeed.serving.sql.postgres.relations import Relation
+from crossfeed.serving.sql.postgres.relations import VARCHAR_TYPE, Relation
 from crossfeed.serving.sql.postgres.server import PostgresServer
 from crossfeed.serving.sql.views.emitter import ViewEmitter, erase_type
 from crossfeed.serving.sql.views.rewrites import rewrite_for_planner
@@ -100,7 +101,7 @@ def _emit_view(analyzer: Analyzer, sql: str, tables: Sequence[InputTable]) -> st
 
     caller = Caller(DEFAULT_USER_NAME, _SETTINGS | {"statement_timeout": _STATEMENT_TIMEOUT}, Cancellation())
     tables_by_relation = {
-        _get_relation(table.path)._replace(columns=table.columns): table for table in tables
+        _get_relation(table.path)._replace(columns=_declare_columns(table)): table for table in tables
     }
     with analyzer.server.connect_as_owner() as owner:
         for schema in {relation.schema for relation in tables_by_relation} - {VIEW_SCHEMA}:
@@ -131,6 +132,15 @@ def _emit_view(analyzer: Analyzer, sql: str, tables: Sequence[InputTable]) -> st
 def _get_relation(path: Sequence[str]) -> Relation:
     """Each source, and each schema of a source, is a schema. A prefix keeps it apart from PostgreSQL's."""
     return Relation(quote_identifier(f":{'.'.join(path[:-1])}") if path[1:] else VIEW_SCHEMA, path[-1], ())
+
+
+def _declare_columns(table: InputTable) -> tuple[Column, ...]:
+    return tuple(
+        Column(column.name, column.type, VARCHAR_TYPE)
+        if column.name in table.varchar_names and column.type == "VARCHAR" and not column.source_type
+        else column
+        for column in table.columns
+    )
 
 
 def _qualify_table_names(sql: str) -> str:
