@@ -25,9 +25,12 @@ VALUES = {
         ["0", "0.285", "-1", "98765432.101"],
         ["1e20", "-9223372036854775.808", "9007199254740.991"],
     ),
-    "DOUBLE": ([0.0, -0.0, 0.1, -2.5, 1e-7], [float("nan"), float("inf"), 1e308, 5e-324]),
+    "DOUBLE": (
+        [0.0, -0.0, 0.1, -2.5, 1e-7, 0.49999999999999994, 1.005],
+        [float("nan"), float("inf"), 1e308, 5e-324],
+    ),
     "BOOLEAN": ([True, False], [True]),
-    "VARCHAR": (["", "a", "A", "é", "ab"], ["a\0", "\U0001f600"]),
+    "VARCHAR": (["", "a", "A", "é", "ab"], ["a\0", "\U0001f600", "\n", "a\\b", "a\n"]),
     "DATE": ([item.date() for item in TIMES], [date(1, 1, 1), date(1582, 10, 10), 2**31 - 1]),
     "TIMESTAMP": (TIMES, [datetime(1, 1, 1, 1), 2**63 - 1]),
     "TIMESTAMP WITH TIME ZONE": ([item.replace(tzinfo=UTC) for item in TIMES], [2**63 - 1, -(2**63) + 1]),
@@ -44,11 +47,23 @@ TEMPLATES = {
     "number": [
         *(f"{{number}} {sign} {{number}}" for sign in "+-**/"),
         *(f"{{number}}::{t}" for t in NUMBER_TYPES),
+        *("{number} % {number}", "{number} // {number}", "a1 % 7", "a2 // -3", "-{number}", "length({text})"),
+        *(f"{name}({{number}})" for name in ("abs", "floor", "ceil", "round")),
+        *("round({number}, 1)", "round({number}, 2)", "{condition}::INTEGER", "{time}::DATE - {time}::DATE"),
+        *("greatest({number}, {number})", "least({number}, {number}, {number})"),
+        *(f"{name}({{time}})" for name in ("year", "month", "day")),
     ],
     "condition": [
         *(f"{{{kind}}} {sign} {{{kind}}}" for kind in LEAVES for sign in ("=", "<>", "<", "<=", ">", ">=")),
         *(f"{{{kind}}} {test}" for kind in LEAVES for test in ("IS NULL", "IS NOT NULL")),
         *(f"{{{kind}}} {test} ({{{kind}}}, {{{kind}}})" for kind in LEAVES for test in ("IN", "NOT IN")),
+        *(
+            f"{{text}} {test} '{text}'"
+            for test in ("LIKE", "NOT LIKE")
+            for text in ("a%", "_", "%.%", "a\\%")
+        ),
+        *(f"{{{kind}}} IS {test}DISTINCT FROM {{{kind}}}" for kind in LEAVES for test in ("", "NOT ")),
+        "signbit({number}::DOUBLE)",
         *["{condition} AND {condition}", "{condition} OR {condition}", "NOT {condition}"] * 5,
         *(
             "{number} BETWEEN {number} AND {number}",
@@ -58,9 +73,16 @@ TEMPLATES = {
             "{text} COLLATE nocase = 'a'",
         ),
     ],
-    "text": ["{number}::VARCHAR", "{number}::HUGEINT::VARCHAR"],
+    "text": [
+        "{number}::VARCHAR",
+        "{number}::HUGEINT::VARCHAR",
+        "{text} || {text}",
+        "upper({text})",
+        "lower({text})",
+    ],
     "time": [
-        *("{time}::DATE", "{time}::TIMESTAMP", "{time}::TIMESTAMPTZ"),
+        *("{time}::DATE", "{time}::TIMESTAMP", "{time}::TIMESTAMPTZ", "greatest({time}, {time})"),
+        *("{time}::DATE + a1", "{time}::DATE - 1"),
         *(f"date_trunc('{part}', {{time}})" for part in ("year", "month", "day", "hour", "minute", "week")),
     ],
 }
@@ -124,3 +146,20 @@ def test_text_is_parsed_to_the_double_of_duckdb():
     for text in ("", "1e5", "NaN", " 1", "1\n", "9" * 400):
         with pytest.raises(UnsupportedError):
             expression.evaluate([pa.array([text], pa.large_string())], 1)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "CASE WHEN (a1 % 10 = 1) IS NOT TRUE THEN false ELSE a8 LIKE 'a%' END",
+        "round(a4 / 3, 2) + round(a4, 1) + a4::INTEGER",
+        "year(a9 + 1) + (a9 - a9) + a7::INTEGER",
+        "date_trunc('month', a9)",
+    ],
+)
+def test_common_expression_needs_no_query(sql):
+    columns = [
+        pa.array([Decimal(v[0][1]) if "DECIMAL" in t else v[0][1]], get_arrow_type(t))
+        for t, v in VALUES.items()
+    ]
+    assert len(ArrayExpression(sql, list(VALUES), open_private_database()).evaluate(columns, 1)) == 1

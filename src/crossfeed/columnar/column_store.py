@@ -1,6 +1,8 @@
 """Arrow columns as fields of a `RecordStore`. Slot -1 reads as NULL, which is how left joins pad."""
 
+import functools
 from abc import ABC, abstractmethod
+from collections.abc import Callable
 
 import numba
 import numpy as np
@@ -87,6 +89,11 @@ class ColumnStore(ABC):
         validity = pa.py_buffer(bitmap) if null_count else None
         return pa.Array.from_buffers(self.type, len(slots), [validity, *buffers], null_count)
 
+    def prepare_decode(self, words: Words, slots: Indexes) -> Callable[[], pa.Array]:
+        """Return a function that gives the result of `decode`, also after later changes to the store."""
+        array = self.decode(words, slots)
+        return lambda: array
+
     def match_keys(self, keys: pa.Array, rows: Indexes, slots: Indexes) -> Mask:
         """Return where the `rows` of `keys` equal the values in `slots`. Neither may be NULL."""
         stored = self.decode(self._records.read(self.fields, slots), slots)
@@ -113,6 +120,9 @@ class _FixedWidthStore(ColumnStore):
         super().__init__(arrow_type, records)
         self._dtype = get_value_dtype(arrow_type)
         self._is_word_comparable = self._dtype.itemsize == 8 and not pa.types.is_floating(arrow_type)
+
+    def prepare_decode(self, words: Words, slots: Indexes) -> Callable[[], pa.Array]:
+        return functools.partial(self.decode, words, slots)
 
     def match_keys(self, keys: pa.Array, rows: Indexes, slots: Indexes) -> Mask:
         if self._is_word_comparable and keys.type.id == self.type.id:

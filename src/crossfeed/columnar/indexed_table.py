@@ -1,8 +1,8 @@
 """A table with hash indexes, whose operations cost what they touch."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import reduce
-from itertools import accumulate
+from itertools import accumulate, pairwise, starmap
 
 import numba
 import numpy as np
@@ -10,7 +10,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from crossfeed.columnar.arrays import Indexes, Mask, get_array, get_validity
-from crossfeed.columnar.column_store import create_column_store
+from crossfeed.columnar.column_store import ColumnStore, create_column_store
 from crossfeed.columnar.hash_index import HashIndex
 from crossfeed.columnar.hashing import Hashes, hash_columns
 from crossfeed.columnar.record_store import RecordStore
@@ -76,6 +76,7 @@ class IndexedTable:
         self._records = RecordStore()
         self._columns = {field.name: create_column_store(field.type, self._records) for field in schema}
         self._indexes: dict[tuple[str, ...], HashIndex] = {}
+        self._read_plans: dict[tuple[str, ...], tuple[Indexes, list[tuple[ColumnStore, slice]]]] = {}
         self._slot_count = 0
         self._removed_count = 0
         self._purged_slots = self._free_slots = np.empty(0, np.int32)
@@ -161,13 +162,17 @@ class IndexedTable:
         """Like `read_column` for each of `names`, but visits each record once."""
         if len(names) <= 1:
             return [self._decode_column(name, slots) for name in names]
-        columns = [self._columns[name] for name in names]
-        words = self._records.read(np.concatenate([column.fields for column in columns]), slots)
-        ends = accumulate(len(column.fields) for column in columns)
-        return [
-            column.decode(words[end - len(column.fields) : end], slots)
-            for column, end in zip(columns, ends, strict=True)
-        ]
+        return [decode() for decode in self.read_records(names, slots)]
+
+    def read_records(self, names: Sequence[str], slots: Indexes) -> list[Callable[[], pa.Array]]:
+        """Visit each record once, and return a function for each of `names` that decodes it at any time."""
+        if (plan := self._read_plans.get(key := tuple(names))) is None:
+            columns = [self._columns[name] for name in names]
+            bounds = pairwise(accumulate((len(column.fields) for column in columns), initial=0))
+            fields = np.concatenate([column.fields for column in columns])
+            plan = self._read_plans[key] = fields, list(zip(columns, starmap(slice, bounds), strict=True))
+        words = self._records.read(plan[0], slots)
+        return [column.prepare_decode(words[rows], slots) for column, rows in plan[1]]
 
     def read_rows(self, names: Sequence[str], slots: Indexes) -> pa.Table:
         return pa.Table.from_arrays(self.read_columns(names, slots), names=list(names))
@@ -226,6 +231,7 @@ class IndexedTable:
 
     def _write_records(self, arrays: Sequence[pa.Array], slots: Indexes) -> None:
         columns = self._columns.values()
+        self._read_plans.clear()  # Encoding may add fields.
         parts = [column.encode(array) for column, array in zip(columns, arrays, strict=True)]
         fields = np.concatenate([column.fields for column in columns])
         words = np.concatenate(parts, out=np.empty((len(fields), len(slots)), np.int64))

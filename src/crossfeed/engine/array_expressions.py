@@ -1,4 +1,4 @@
-"""Evaluates simple expressions with NumPy. A DuckDB query costs about 1 ms even for one row.
+"""Evaluates simple expressions with NumPy. A DuckDB query costs 1 to 2 ms even for one row.
 
 The input is DuckDB's bound tree, so types and implicit casts are DuckDB's own. Integers, the digits of
 decimals, dates and times are all int64. Every operand is evaluated for every row, and wherever DuckDB might
@@ -36,7 +36,14 @@ _COMPARISONS = {
     "COMPARE_GREATERTHANOREQUALTO": (operator.ge, pc.greater_equal),
 }
 _ARITHMETIC = {"+": operator.add, "-": operator.sub, "*": operator.mul, "/": operator.truediv}
-_MAX_LIST_LENGTH = 16
+_NUMBER_FUNCTIONS = {
+    "-": np.negative,
+    "abs": np.abs,
+    "floor": np.floor,
+    "ceil": np.ceil,
+    "signbit": np.signbit,
+}
+_MAX_LIST_LENGTH, _MAX_ROUNDED_DIGIT_COUNT = 16, 15
 _MAX_DOUBLE_LENGTH = 300  # A shorter text can neither overflow nor underflow.
 _NONFINITE_TEXTS = ("NaN", "Infinity", "-Infinity")
 
@@ -148,6 +155,13 @@ def _cast_value(value: _Value, target: _Type) -> _Value:
         factor = 10 ** (target.scale - source.scale)
         _require(max(_get_magnitude(value), 1) * factor <= target.limit)
         data = data * factor if factor > 1 else data
+    elif source.limit and target.limit:  # A half is rounded away from zero.
+        factor = 10 ** (source.scale - target.scale)
+        _require(_get_magnitude(value) + factor <= _MAX_INT64)
+        data = np.sign(data) * ((np.abs(data) + factor // 2) // factor)
+        _require(_get_magnitude(_Value(target, data)) <= target.limit)
+    elif source == _BOOLEAN and target.name in _INTEGER_BIT_COUNTS:
+        data = data.astype(np.int64)
     elif source.limit and target == _DOUBLE:
         _require(_get_magnitude(value) < _MAX_EXACT_DOUBLE and 10**source.scale < _MAX_EXACT_DOUBLE)
         data = data / 10.0**source.scale
@@ -173,6 +187,12 @@ def _compare_values(kind: str, left: _Value, right: _Value) -> _Value:
     return _Value(_BOOLEAN, data, left.validity & right.validity)
 
 
+def _test_distinctness(left: _Value, right: _Value, expected: bool) -> _Value:
+    equality = _compare_values("COMPARE_EQUAL", left, right)
+    is_same = (equality.data & equality.validity) | ~(left.validity | right.validity)
+    return _Value(_BOOLEAN, ~is_same if expected else is_same)
+
+
 def _test_validity(value: _Value, expected: bool) -> _Value:
     return _Value(_BOOLEAN, value.validity == expected)
 
@@ -192,8 +212,8 @@ def _choose_values(is_first: Any, first: _Value, second: _Value) -> _Value:
     _require(first.type == second.type)
     if (count := np.count_nonzero(is_first)) in (0, is_first.size):
         return first if count else second
-    if first.data is np.True_ and second.data is np.False_ and first.validity is second.validity is np.True_:
-        return _Value(_BOOLEAN, is_first)
+    if first.type == _BOOLEAN and first.validity is second.validity is np.True_:
+        return _Value(_BOOLEAN, np.where(is_first, first.data, second.data))
     data = (pc.if_else if first.type == _TEXT else np.where)(is_first, first.data, second.data)
     return _Value(first.type, data, (is_first & first.validity) | (~is_first & second.validity))
 
@@ -205,6 +225,10 @@ def _compute_arithmetic(name: str, result_type: _Type, left: _Value, right: _Val
             data = np.where(validity, _ARITHMETIC[name](left.data, right.data), 0.0)
         _require(np.isfinite(data).all())
         return _Value(result_type, data, validity)
+    if left.type.name == "DATE" and name in "+-":
+        _require((right.type.name, result_type.name) in (("INTEGER", "DATE"), ("DATE", "BIGINT")))
+        _require(max(map(_get_magnitude, (left, right))) * _MICROSECONDS_PER_UNIT["DATE"] < _MAX_MICROSECONDS)
+        return _Value(result_type, _ARITHMETIC[name](left.data, right.data), validity)
     _require(result_type.limit and left.type.limit and right.type.limit and name != "/")
     magnitudes, scales = (_get_magnitude(left), _get_magnitude(right)), (left.type.scale, right.type.scale)
     if name == "*":
@@ -214,12 +238,104 @@ def _compute_arithmetic(name: str, result_type: _Type, left: _Value, right: _Val
     return _Value(result_type, _ARITHMETIC[name](left.data, right.data), validity)
 
 
-def _truncate_times(result_type: _Type, part: _Value, times: _Value) -> _Value:
+def _truncate_times(name: str, result_type: _Type, part: _Value, times: _Value) -> _Value:
     _require(isinstance(part.data, pa.Scalar) and part.data.as_py() in _TRUNCATION_UNITS)
-    _require(times.type == result_type and _MICROSECONDS_PER_UNIT.get(times.type.name) == 1)
+    _require(_MICROSECONDS_PER_UNIT.get(result_type.name) == 1 and times.type.name in _MICROSECONDS_PER_UNIT)
+    times = _cast_value(times, result_type)
     _require(_get_magnitude(times) < _MAX_MICROSECONDS)
     truncated = np.asarray(times.data).view("M8[us]").astype(f"M8[{_TRUNCATION_UNITS[part.data.as_py()]}]")
     return times._replace(data=truncated.astype("M8[us]").view(np.int64))
+
+
+def _divide_numbers(name: str, result_type: _Type, left: _Value, right: _Value) -> _Value:
+    """Both `//` and `%` round the quotient toward zero."""
+    _require(result_type.limit and result_type == left.type == right.type)
+    _require(name == "%" or result_type.name in _INTEGER_BIT_COUNTS)
+    divisors = np.where(right.validity, right.data, 1)[()]
+    _require(divisors.all() and _get_magnitude(left) <= result_type.limit)
+    remainders = np.fmod(left.data, divisors)
+    data = remainders if name == "%" else (left.data - remainders) // divisors
+    return _Value(result_type, data, left.validity & right.validity)
+
+
+def _transform_number(name: str, result_type: _Type, value: _Value) -> _Value:
+    if value.type == _DOUBLE:
+        _require(result_type == (_BOOLEAN if name == "signbit" else _DOUBLE))
+    else:
+        _require(
+            name in ("-", "abs")
+            and result_type == value.type
+            and 0 < value.type.limit >= _get_magnitude(value)
+        )
+    return _Value(result_type, _NUMBER_FUNCTIONS[name](value.data), value.validity)
+
+
+def _round_number(name: str, result_type: _Type, value: _Value, digits: _Value | None = None) -> _Value:
+    _require(
+        digits is None or (digits.type.name == "INTEGER" and digits.data.ndim == 0 and digits.validity.all())
+    )
+    _require(0 <= (digit_count := int(digits.data) if digits else 0) <= _MAX_ROUNDED_DIGIT_COUNT)
+    if value.type.name.startswith("DECIMAL"):
+        _require(result_type.limit and result_type.scale == min(digit_count, value.type.scale))
+        return _cast_value(value, result_type)
+    _require(result_type == value.type == _DOUBLE and np.abs(value.data).max() < _MAX_EXACT_DOUBLE)
+    fractions, integers = np.modf(np.abs(value.data * 10.0**digit_count))
+    data = np.copysign(integers + (fractions >= 0.5), value.data) / 10.0**digit_count
+    return _Value(_DOUBLE, data, value.validity)
+
+
+def _choose_extreme(name: str, result_type: _Type, *values: _Value) -> _Value:
+    """NULL is ignored. Equal doubles can differ in their sign, so those are left to DuckDB."""
+    _require(result_type.limit or result_type.name in _MICROSECONDS_PER_UNIT)
+    _require(all(value.type == result_type for value in values))
+    result, is_better = values[0], operator.gt if name == "greatest" else operator.lt
+    for value in values[1:]:
+        result = _choose_values(
+            value.validity & (is_better(value.data, result.data) | ~result.validity), value, result
+        )
+    return result
+
+
+def _extract_date_part(name: str, result_type: _Type, times: _Value) -> _Value:
+    _require(times.type.name in _MICROSECONDS_PER_UNIT and result_type.name == "BIGINT")
+    days = _cast_value(times, _Type("DATE")).data
+    _require(_get_magnitude(_Value(times.type, days)) * _MICROSECONDS_PER_UNIT["DATE"] < _MAX_MICROSECONDS)
+    months = np.asarray(days).view("M8[D]").astype("M8[M]")
+    if name == "day":
+        return _Value(result_type, days - months.astype("M8[D]").view(np.int64) + 1, times.validity)
+    years, indexes = np.divmod(months.view(np.int64), 12)
+    return _Value(result_type, 1970 + years if name == "year" else indexes + 1, times.validity)
+
+
+def _transform_text(name: str, result_type: _Type, text: _Value, *others: _Value) -> _Value:
+    _require(isinstance(text.data, pa.Array) or name == "||")
+    _require(all(value.type == _TEXT for value in (text, *others)))
+    if name == "||":
+        data = pc.binary_join_element_wise(text.data, others[0].data, _create_null(_TEXT).data)
+    elif name in ("~~", "!~~"):  # In Arrow's patterns, a backslash is an escape character.
+        _require(isinstance(others[0].data, pa.Scalar))
+        _require("\\" not in (pattern := others[0].data.as_py() or ""))
+        data = get_values(pc.match_like(text.data, pattern)) == (name == "~~")
+    elif name == "length":
+        data = get_values(pc.utf8_length(text.data)).view(np.int64)
+    else:  # The two libraries may have different versions of Unicode.
+        _require(pc.all(pc.string_is_ascii(text.data)).as_py())
+        data = (pc.ascii_upper if name == "upper" else pc.ascii_lower)(text.data)
+    return _Value(result_type, data, text.validity & others[0].validity if others else text.validity)
+
+
+_FUNCTIONS: dict[tuple[str, int], Callable[..., _Value]] = {
+    **{(name, 2): _compute_arithmetic for name in _ARITHMETIC},
+    **{(name, 2): _divide_numbers for name in ("//", "%")},
+    **{(name, 1): _transform_number for name in _NUMBER_FUNCTIONS},
+    **{(name, count): _choose_extreme for name in ("greatest", "least") for count in (2, 3, 4)},
+    **{(name, 1): _extract_date_part for name in ("year", "month", "day")},
+    **{(name, 1): _transform_text for name in ("length", "upper", "lower")},
+    **{(name, 2): _transform_text for name in ("||", "~~", "!~~")},
+    **{("round", count): _round_number for count in (1, 2)},
+    ("date_trunc", 2): _truncate_times,
+}
+"""By name and argument count. Each takes that name and the result's type before the arguments."""
 
 
 def _select_function(node: _Node, result_type: _Type) -> Callable[..., _Value]:
@@ -231,17 +347,16 @@ def _select_function(node: _Node, result_type: _Type) -> Callable[..., _Value]:
     )
     if kind in _COMPARISONS:
         return functools.partial(_compare_values, kind)
-    if path[:-1] == ["system", "main"] and child_count == 2:
-        if path[-1] in _ARITHMETIC:
-            return functools.partial(_compute_arithmetic, path[-1], result_type)
-        if path[-1] == "date_trunc":
-            return functools.partial(_truncate_times, result_type)
+    if path[:-1] == ["system", "main"] and (function := _FUNCTIONS.get((path[-1], child_count))):
+        return functools.partial(function, path[-1], result_type)
 
     def find_in_list(value: _Value, *items: _Value) -> _Value:
         return _disjoin_conditions([_compare_values("COMPARE_EQUAL", value, item) for item in items])
 
     functions: dict[str, Callable[..., _Value]] = {
         "OPERATOR_CAST": functools.partial(_cast_value, target=result_type),
+        "COMPARE_DISTINCT_FROM": functools.partial(_test_distinctness, expected=True),
+        "COMPARE_NOT_DISTINCT_FROM": functools.partial(_test_distinctness, expected=False),
         "OPERATOR_NOT": _negate_condition,
         "OPERATOR_IS_NULL": functools.partial(_test_validity, expected=False),
         "OPERATOR_IS_NOT_NULL": functools.partial(_test_validity, expected=True),

@@ -8,21 +8,21 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, take_arrays
-from crossfeed.columnar.indexed_table import NO_SLOTS
+from crossfeed.columnar.indexed_table import NO_SLOTS, IndexedTable
 
 _MAX_CHEAP_CONCATENATION_LENGTH = 4096
-
-ReadColumns = Callable[[Sequence[str], Indexes], list[pa.Array]]
 
 
 class _Entry(NamedTuple):
     """If the slots are `parent[indexes]`, they take the columns that `parent` has or is worth reading.
 
-    If they are the concatenation of `parts`, so are their columns.
+    If they are the concatenation of `parts`, so are their columns. `decoders` are for the columns that have
+    been read from the records, and that no operator has needed yet.
     """
 
     reference: "weakref.ref[Indexes]"
     columns: dict[str, pa.Array]
+    decoders: dict[str, Callable[[], pa.Array]]
     parent: Indexes | None = None
     indexes: Indexes = NO_SLOTS
     parts: tuple[Indexes, ...] = ()
@@ -41,51 +41,54 @@ class ColumnCache:
 
     def add_slots(self, slots: Indexes, columns: dict[str, pa.Array] | None = None) -> None:
         if id(slots) not in self._entries:
-            self._entries[id(slots)] = _Entry(self._watch_slots(slots), dict(columns or {}))
+            self._entries[id(slots)] = _Entry(self._watch_slots(slots), dict(columns or {}), {})
 
     def select_slots(self, slots: Indexes, indexes: Indexes) -> Indexes:
         selected = slots.take(indexes)
         if id(slots) in self._entries:
-            self._entries[id(selected)] = _Entry(self._watch_slots(selected), {}, slots, indexes)
+            self._entries[id(selected)] = _Entry(self._watch_slots(selected), {}, {}, slots, indexes)
         return selected
 
     def concatenate_slots(self, *parts: Indexes) -> Indexes:
         slots = np.concatenate(parts)
         if all(id(part) in self._entries for part in parts):
-            self._entries[id(slots)] = _Entry(self._watch_slots(slots), {}, parts=parts)
+            self._entries[id(slots)] = _Entry(self._watch_slots(slots), {}, {}, parts=parts)
         return slots
 
-    def read_columns(self, names: Sequence[str], slots: Indexes, read_records: ReadColumns) -> list[pa.Array]:
+    def read_columns(self, names: Sequence[str], slots: Indexes, table: IndexedTable) -> list[pa.Array]:
         if (entry := self._entries.get(id(slots))) is None:
-            return read_records(names, slots)
+            return IndexedTable.read_columns(table, names, slots)
         columns = entry.columns
         if missing := [name for name in names if name not in columns]:
-            columns.update(self._read_missing(missing, slots, entry, read_records))
+            self._read_missing(missing, slots, entry, table)
         return [columns[name] for name in names]
 
     def clear(self) -> None:
         self._entries.clear()
 
-    def _read_missing(
-        self, names: list[str], slots: Indexes, entry: _Entry, read_records: ReadColumns
-    ) -> dict[str, pa.Array]:
+    def _read_missing(self, names: list[str], slots: Indexes, entry: _Entry, table: IndexedTable) -> None:
+        columns, decoders = entry.columns, entry.decoders
         if entry.parts:
-            parts = [self.read_columns(names, part, read_records) for part in entry.parts]
-            return dict(zip(names, map(pa.concat_arrays, zip(*parts, strict=True)), strict=True))
-        columns = {}
-        if entry.parent is None:  # A further column costs far less than a further pass.
-            names = list(self.shared_names.union(names).difference(entry.columns))
-        else:
+            parts = [self.read_columns(names, part, table) for part in entry.parts]
+            columns.update(zip(names, map(pa.concat_arrays, zip(*parts, strict=True)), strict=True))
+        elif entry.parent is not None:
             is_dense = 2 * len(slots) >= len(entry.parent)
-            taken = [name for name in names if is_dense or self._has_column(name, entry.parent)]
-            arrays = take_arrays(self.read_columns(taken, entry.parent, read_records), entry.indexes)
-            columns = dict(zip(taken, arrays, strict=True))
-            names = [name for name in names if name not in columns]
-        return columns | dict(zip(names, read_records(names, slots), strict=True)) if names else columns
+            if taken := [name for name in names if is_dense or self._has_column(name, entry.parent)]:
+                arrays = take_arrays(self.read_columns(taken, entry.parent, table), entry.indexes)
+                columns.update(zip(taken, arrays, strict=True))
+            if names := [name for name in names if name not in columns]:
+                columns.update(zip(names, IndexedTable.read_columns(table, names, slots), strict=True))
+        else:
+            if not decoders.keys() >= {*names}:  # A further column costs far less than a further pass.
+                unread = sorted(self.shared_names.union(names).difference(columns, decoders))
+                # The decoders get a copy, since `slots` itself would keep its entry for ever.
+                decoders.update(zip(unread, table.read_records(unread, slots.copy()), strict=True))
+            columns.update({name: decoders.pop(name)() for name in dict.fromkeys(names)})
 
     def _has_column(self, name: str, slots: Indexes) -> bool:
         entry = self._entries[id(slots)]
-        return name in entry.columns or (bool(entry.parts) and len(slots) <= _MAX_CHEAP_CONCATENATION_LENGTH)
+        is_cheap = bool(entry.parts) and len(slots) <= _MAX_CHEAP_CONCATENATION_LENGTH
+        return is_cheap or name in entry.columns or name in entry.decoders
 
     def _watch_slots(self, slots: Indexes) -> "weakref.ref[Indexes]":
         entries, key = self._entries, id(slots)

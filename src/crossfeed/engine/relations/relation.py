@@ -123,7 +123,7 @@ class Relation(IndexedTable):
         return self.read_columns([name], slots)[0]
 
     def read_columns(self, names: Sequence[str], slots: Indexes) -> list[pa.Array]:
-        return self.column_cache.read_columns(names, slots, super().read_columns)
+        return self.column_cache.read_columns(names, slots, self)
 
     def delete_slots(self, slots: Indexes) -> None:
         """Delete distinct rows that the current step has not changed yet."""
