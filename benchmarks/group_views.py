@@ -69,7 +69,12 @@ REWRITE = {
     "priced": """SELECT order_id, amount * rate AS price
     FROM erp.orders LEFT JOIN warehouse.rates ON carrier_id = item_count AND amount + rate > 0"""
 }
+EXTREMES = {
+    "latest": "SELECT currency, min(due_date) AS first, max(due_date) AS last FROM erp.orders GROUP BY ALL",
+    "largest": "SELECT customer_id, max(amount) AS amount FROM erp.orders GROUP BY ALL",
+}
 VIEW_SETS = {
+    **{name: {name: sql} for name, sql in EXTREMES.items()},
     "freight": FREIGHT,
     "cost": COST,
     "rewrite": REWRITE,

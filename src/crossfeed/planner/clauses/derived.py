@@ -3,6 +3,8 @@
 Each is planned apart from the block that reads it. So a column that passes through one keeps its variable.
 """
 
+import functools
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Literal
@@ -46,6 +48,9 @@ TRUE = Scalar(("true",), "BOOLEAN")
 _UNKNOWN_LIMIT = 0  # The rule `limit_row_numbers` replaces it.
 # A group's minimum is first found in this many parts, so that a hot group is shared by as many workers.
 _EXTREME_PART_COUNT = 32
+MIN_RANKED_VALUE_ROW_COUNT = 1_000_000
+# Values of these types repeat in a large group, and equal ones have equal bits.
+_REPEATED_TYPE_PATTERN = re.compile(r"BOOLEAN|DATE|U?(TINYINT|SMALLINT|INTEGER)|DECIMAL\(\d+,\d+\)")
 
 
 @dataclass(frozen=True)
@@ -107,7 +112,9 @@ def build_aggregate(
     scalars = [item for call in calls for item in (*call.arguments, *dict(call.order))]
     scalars += [item for summary in summaries for item in summary.arguments]
     arguments = {scalar: _store_value(values, scalar) for scalar in scalars}
-    values |= _pass_variables(block.scans[0].indicator for call in calls if call.function == "value")
+    ranks_values = not (is_correlated or summaries) and _has_only_repeated_extremes(block, calls)
+    if not ranks_values:
+        values |= _pass_variables(block.scans[0].indicator for call in calls if call.function == "value")
     rows = _build_projection(block, values)
     key_names = tuple(map(rows.get_name, keys))
     if is_projected and len(calls) <= 2 and not summaries:  # Only a group's first row in one order matters.
@@ -125,6 +132,15 @@ def build_aggregate(
             named, [*named.values()][len(operation.partition_by)], row_count, operation, tuple(inputs)
         )
 
+    @functools.cache
+    def count_values(*variables: Variable) -> Applied:
+        operation = Aggregate(
+            partition_by=tuple(dict.fromkeys([*key_names, *map(rows.get_name, variables)])),
+            accumulators=(Accumulator("count"),),
+            reports_errors=not defers_errors,
+        )
+        return group_rows([rows], [Variable("count", "BIGINT")], operation)
+
     inputs: dict[object, Derived] = {None: rows}
     accumulators = []
     for call in calls:
@@ -132,17 +148,12 @@ def build_aggregate(
         variables = [arguments[scalar] for scalar in call.arguments]
         if call.function == "value":
             order = [(Scalar.from_variable(arguments[key]), direction) for key, direction in call.order]
+            ranked = count_values(*variables) if ranks_values else rows
             inputs[input_key := call] = _build_first_rows(
-                rows, list(keys), order, variables, not defers_errors
+                ranked, list(keys), order, variables, not defers_errors
             )
         elif call.is_distinct:
-            distinct_names = tuple(dict.fromkeys([*key_names, *map(rows.get_name, variables)]))
-            operation = Aggregate(
-                partition_by=distinct_names,
-                accumulators=(Accumulator("count"),),
-                reports_errors=not defers_errors,
-            )
-            inputs[input_key := call.arguments] = group_rows([rows], [Variable("count", "BIGINT")], operation)
+            inputs[input_key := call.arguments] = count_values(*variables)
         argument_names = tuple(map(inputs[input_key].get_name, variables))
         accumulators.append(Accumulator(call.function, list(inputs).index(input_key), argument_names))
     for summary_call, result in summaries.items():
@@ -355,15 +366,26 @@ def _is_constant(value: Scalar) -> bool:
     return not (value.variables or reads_clock(value))
 
 
+def _has_only_repeated_extremes(block: Block, calls: Iterable[Call]) -> bool:
+    """Return whether `min` and `max` should rank each group's distinct values, so that no row is stored."""
+    return _estimate_row_count(block) >= MIN_RANKED_VALUE_ROW_COUNT and all(
+        call.arguments == tuple(dict(call.order)) and _REPEATED_TYPE_PATTERN.fullmatch(call.arguments[0].type)
+        for call in calls
+        if call.function == "value"
+    )
+
+
 def _build_first_rows(
-    rows: Projection,
+    rows: Projection | Applied,
     keys: Sequence[Variable],
     order: Sequence[tuple[Scalar, str]],
     passed: Sequence[Variable],
     reports_errors: bool,
 ) -> Applied:
     key_values = list(map(Scalar.from_variable, keys))
-    row, value = map(Scalar.from_variable, [rows.indicator, *passed])
+    row, value = map(
+        Scalar.from_variable, [rows.indicator if isinstance(rows, Projection) else passed[0], *passed]
+    )
     part = compose_scalar("UBIGINT", "(hash(", row, ", ", value, f") % {_EXTREME_PART_COUNT})")
     candidates = build_top_rows(
         Block((rows,)), [*key_values, part], order, passed, 1, reports_errors=reports_errors
