@@ -73,11 +73,19 @@ EXTREMES = {
     "latest": "SELECT currency, min(due_date) AS first, max(due_date) AS last FROM erp.orders GROUP BY ALL",
     "largest": "SELECT customer_id, max(amount) AS amount FROM erp.orders GROUP BY ALL",
 }
+# Each order joins 100 rates, so one step of the backfill joins 25 million rows.
+REJOINED = {
+    "spend": """SELECT tier, total FROM crm.tiers JOIN (
+        SELECT customer_id, sum(amount + rate) AS total
+        FROM erp.orders JOIN warehouse.rates ON carrier_id % 20 = item_count % 20 GROUP BY ALL
+    ) USING (customer_id)"""
+}
 VIEW_SETS = {
     **{name: {name: sql} for name, sql in EXTREMES.items()},
     "freight": FREIGHT,
     "cost": COST,
     "rewrite": REWRITE,
+    "rejoined": REJOINED,
     "joins": JOINS,
     "aggregates": FREIGHT | AGGREGATES,
     "twenty": JOINS | AGGREGATES,

@@ -7,6 +7,7 @@
 """
 
 import os
+import resource
 import sys
 import tempfile
 import time
@@ -179,7 +180,8 @@ def run_benchmark():
     tables = {name: Table(name) for name in TABLES}
     plans = [plan_view(name, VIEWS, lambda _, parts: tables[parts[0]].description) for name in VIEWS]
     group = Group(plans[:-1] if COMMAND == "add" else plans, tables)
-    print(f"the backfill: {group.cpu_seconds:.1f} s, {group.describe_state()}")
+    peak_size = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1000
+    print(f"the backfill: {group.cpu_seconds:.1f} s, {group.describe_state()}, peak RSS {peak_size:.0f} MB")
     if COMMAND == "add":
         time_addition(group, plans[-1])
     else:
