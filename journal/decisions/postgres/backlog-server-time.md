@@ -3,7 +3,7 @@
 Supersedes in part: [what limits a backlog](backlog-limits.md)
 
 **Problem.** A stored backlog of 6M updates was served in 17.7 s. The server used 5.2 µs a change, capture 0.8, the workers 1.2, the gateway 1.2 and the compactor 0.6. Capture, workers and gateway
-already overlapped: the last range was decoded at 14.2 s. So only the server's time matters, of which 40 s on four copies allow 6.2 µs for each of 25.6M changes.
+already overlapped: the last range was decoded at 14.2 s. So the server's time comes first, of which 40 s on four copies allow 6.2 µs for each of 25.6M changes.
 
 **All figures are from a machine with a load average of 60 to 230 on 32 cores.** CPU times can be compared, and wall times only show an order. The full size was not run.
 
@@ -34,6 +34,20 @@ By arithmetic, the skips then read the backlog 2.2 times instead of 3.5. **That 
 Larger ranges made an existing fault likelier: the density of changes varies tenfold between checkpoints, and a range with over 256 MB of results ended polling. A range now returns each call's result by itself, and waits for the caller.
 
 Setting a copy's position by a standby's reply would skip without reading. It was not built, because the call then does the same reading at a higher cost, still in sequence.
+
+## The whole pipeline
+
+Three alternating runs of the stored 6M changes, with two workers. Every view was exact.
+
+| | Served after (s) | Server, µs a change |
+|---|---|---|
+| Before | 19.5, 21.2, 20.4 | 5.5 to 5.7 |
+| After | 15.6, 16.5, 16.5 | 4.4 to 4.6 |
+
+On four copies, 25.6M changes then take the server 29 s. **The steps are now as slow**, at 1.5 µs of wall time a change, or 38 s: one worker reads and collapses a version's whole input, for about half of the step, while the others wait.
+`StageInputs` could do that for the next version, or for a large transaction's next step, as it does in a backfill. That is not built.
+
+The first large ranges start together, so the workers were idle for 5 s. Sizes of 40, 60, 80 and 100% filled that gap in the spans, but three runs took 20 to 36 s as the machine's load rose. It was removed as unproven.
 
 ## A large transaction
 
