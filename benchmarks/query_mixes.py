@@ -26,6 +26,7 @@ from benchmarks.generated_view import FAIR_TYPES, RICH_TYPES, VERSIONS_PER_SECON
 from benchmarks.query_peers import PEERS, export_rows
 from crossfeed.serving.scan import programs
 from crossfeed.serving.shortcuts import Shortcuts
+from crossfeed.serving.sql.result_cache import ResultCache
 from crossfeed.serving.warmup import compile_serving_kernels
 from crossfeed.testbed.mixes import MIXES, Query
 from tests.serving.gateway import Gateway
@@ -165,6 +166,7 @@ def main(
             print(f"\nPostgreSQL's analysis adds {milliseconds:.2f} ms to the mean.", flush=True)
             if compared := [sample.query for sample in samples[:peer_queries]]:
                 gateway.context.shortcuts = replace(shortcuts, maintains_results=False)
+                gateway.context.result_cache = ResultCache()
                 unmaintained = [sample.total for sample in timer.measure_queries(compared)]
                 times = {"Crossfeed": [sample.total for sample in samples[:peer_queries]]}
                 comparisons[name] = (compared, times | {"Without maintained results": unmaintained})

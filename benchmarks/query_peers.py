@@ -26,6 +26,7 @@ CLICKHOUSE_REWRITES = {
     r"created_at AT TIME ZONE ('[\w/]+')": r"toTimeZone(created_at, \1)",
     r"extract\(epoch FROM ": "toUnixTimestamp(",
     r"extract\(isodow FROM ": "toDayOfWeek(",
+    r"DATE ('[\d-]+')": r"toDate32(\1)",
     r"TIMESTAMPTZ '": "TIMESTAMP '",
     r"INTERVAL '(\d+) days'": r"INTERVAL \1 DAY",
     r"\(VALUES (.*)\) AS targets \(name, target\)": r"values('name String, target Int32', \1) AS targets",
@@ -66,7 +67,7 @@ def open_duckdb(path):
         connection.execute("CREATE TABLE freight AS FROM read_parquet(?) ORDER BY created_at", [str(path)])
         connection.execute("CHECKPOINT; SET TimeZone = 'UTC'; SELECT max(COLUMNS(*)) FROM freight")
         connection.execute("SET threads = 1")
-        yield partial(measure_call, lambda sql: connection.execute(sql).to_arrow_table(), duckdb.Error)
+        yield partial(measure_call, lambda sql: connection.sql(sql).to_arrow_table(), duckdb.Error)
 
 
 @contextmanager
