@@ -11,6 +11,7 @@ import typer
 
 from crossfeed import __version__
 from crossfeed.cli import faults, operations, pipeline, testbed, verify
+from crossfeed.model.cpu_features import disable_slow_instructions
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError
 
 app = typer.Typer(
@@ -54,6 +55,7 @@ def _declare_global_options(
 def main() -> None:
     # Crossfeed uses no linear algebra, and the library would start a thread per core in every process.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    disable_slow_instructions()
     # The interpreter's last garbage collections would visit every object that the libraries have loaded.
     atexit.register(gc.freeze)
     if isinstance(sys.stdout, io.TextIOWrapper):

@@ -177,6 +177,12 @@ def assign_group_ids(columns: Sequence[pa.Array]) -> tuple[Indexes, int]:
     return group_ids, group_count
 
 
+def sort_unique(values: np.ndarray) -> np.ndarray:
+    """Like `np.unique`, which hashes integers and takes up to a microsecond for each distinct one."""
+    ordered = np.sort(values)
+    return ordered[np.append(True, ordered[1:] != ordered[:-1])] if len(ordered) else ordered
+
+
 def expand_ranges(starts: Indexes, lengths: Indexes) -> Indexes:
     """Return the concatenation of `range(start, start + length)` for all pairs."""
     return np.repeat(starts - (np.cumsum(lengths) - lengths), lengths) + np.arange(lengths.sum())

@@ -18,6 +18,7 @@ from crossfeed.serving.scan.deltas import compute_delta, find_slot_rows
 from crossfeed.serving.scan.distinct_summaries import (
     count_distinct_members,
     summarize_bitmaps,
+    summarize_numbers,
     summarize_words,
 )
 from crossfeed.serving.scan.pruning import BlockSelection
@@ -75,4 +76,5 @@ def compile_serving_kernels(database: QueryDatabase) -> None:
     kernel.add_bits(vector, vector)
     kernel.hash_words(vector, vector)
     summaries = [summarize_bitmaps(matrix, 0), summarize_words(0, vector, vector)]
+    summarize_numbers(vector.astype(np.uint32), vector, vector)
     count_distinct_members(pa.chunked_array(summaries), vector, 0)

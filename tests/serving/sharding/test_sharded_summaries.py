@@ -1,9 +1,13 @@
 """Distinct counts and quantiles of several shards, for which the shards return summaries and not rows."""
 
+import dataclasses
+from unittest import mock
+
 import duckdb
 import numpy as np
 import pytest
 
+from crossfeed.serving.scan import key_ranges
 from tests.serving.shards import ShardedGateway
 from tests.serving.store.reference import count_rows
 
@@ -56,6 +60,22 @@ def test_summaries_are_merged(count_fragments, keys, condition):
         assert (
             count_fragments(f"SELECT {keys} {aggregates} FROM shuffled WHERE {condition} GROUP BY ALL") == 1
         )
+
+
+def test_summaries_beyond_the_memory_limit_are_merged_in_parts(gateway, count_fragments, monkeypatch):
+    limits = dataclasses.replace(gateway.database.query_limits, memory_bytes=2**21)
+    monkeypatch.setattr(gateway.database, "query_limits", limits)
+    for aggregate in ("count(DISTINCT token)", "quantile_cont(weight, 0.5)"):
+        assert count_fragments(f"SELECT id % 300, {aggregate} FROM shuffled GROUP BY 1") == 1
+
+
+def test_values_are_summarized_in_ranges_of_a_clustered_key(count_fragments, monkeypatch):
+    monkeypatch.setattr(key_ranges, "_MIN_RANGE_ROW_COUNT", 2**12)
+    monkeypatch.setattr(key_ranges, "_VALUE_RANGE_ROW_COUNT", 2**14)
+    monkeypatch.setattr(key_ranges, "_KeyRanges", ranges := mock.Mock(wraps=key_ranges._KeyRanges))
+    aggregates = "count(DISTINCT customer), quantile_cont(weight, 0.5)"
+    assert count_fragments(f"SELECT created_at::DATE, tier, {aggregates} FROM shuffled GROUP BY ALL") == 1
+    assert ranges.call_count == 2  # The last shard has no rows.
 
 
 @pytest.mark.parametrize(

@@ -19,6 +19,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from crossfeed.columnar.arrays import sort_unique
 from crossfeed.serving.errors import SqlError
 from crossfeed.serving.planning import quantile_candidates
 from crossfeed.serving.planning.group_ranking import rank_groups
@@ -120,7 +121,9 @@ class GroupSearch(NamedTuple):
             """Also return whether the result has all groups that may reach `threshold`."""
             if (hashes := list_groups(candidates, threshold, max_count)) is None:
                 return None
-            merged = np.union1d(np.frombuffer(candidates, np.int64), hashes.drop_null().to_numpy())
+            merged = sort_unique(
+                np.append(np.frombuffer(candidates, np.int64), hashes.drop_null().to_numpy())
+            )
             return (merged.tobytes(), not hashes.null_count) if len(merged) <= _MAX_CANDIDATE_COUNT else None
 
         max_count, is_complete = _FIRST_COUNT_FACTOR * self.request.top.row_count, False

@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 from crossfeed.columnar.arrays import build_array, normalize_key
 from crossfeed.model.deltas import get_data_name
 from crossfeed.model.types import get_carried_type
-from crossfeed.serving.scan.distinct_summaries import summarize_bitmaps, summarize_words
+from crossfeed.serving.scan.distinct_summaries import summarize_bitmaps
 from crossfeed.serving.scan.group_states import GroupStates
 from crossfeed.serving.scan.kernel import Opcode
 from crossfeed.serving.scan.key_ranges import compute_in_ranges
@@ -28,7 +28,11 @@ from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.quantiles import Quantiles
 from crossfeed.serving.scan.requests import Aggregate, Value
 from crossfeed.serving.scan.rows import estimate_row_count
-from crossfeed.serving.scan.sorted_values import count_distinct_words, list_distinct_words
+from crossfeed.serving.scan.sorted_values import (
+    count_distinct_words,
+    list_distinct_words,
+    summarize_distinct_words,
+)
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, encode_words
 
 _LARGE_STATE_COUNT = 2**23
@@ -70,7 +74,7 @@ def compute_groups(
     with (
         plan.reserve_memory() if min(state_count, plan.max_row_count) > _LARGE_STATE_COUNT else nullcontext()
     ):
-        return compute_in_ranges(plan, key_operands, 8 * (2 + len(aggregates)), compute_part)
+        return compute_in_ranges(plan, key_operands, 8 * (2 + len(aggregates)), keeps_values, compute_part)
 
 
 def _add_aggregates(states: GroupStates, aggregates: Sequence[Aggregate]) -> list[ResultReader]:
@@ -183,8 +187,7 @@ def _add_distinct_summary(states: GroupStates, operand: Operand) -> ResultReader
     def read_summaries() -> pa.Array:
         if (bitmaps := read_bitmaps()) is not None:
             return summarize_bitmaps(bitmaps, first_number)
-        groups, words, _ = list_distinct_words(states, operand)
-        return summarize_words(len(states.numbers), groups, words)
+        return summarize_distinct_words(states, operand)
 
     return read_summaries
 

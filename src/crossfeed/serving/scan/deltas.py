@@ -14,7 +14,7 @@ import numba
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, compare_arrays
+from crossfeed.columnar.arrays import Indexes, compare_arrays, sort_unique
 from crossfeed.model.concurrency import count_cores, map_in_threads
 from crossfeed.model.plan import InputColumn
 from crossfeed.serving.scan.kernel import Opcode, count_bits
@@ -109,7 +109,7 @@ def find_changed_slots(
     entries = slice(1, 1 + slot_count)
     parts = [np.flatnonzero(left[entries] != right[entries]) for left, right in pairs if left is not right]
     parts += [matches.slots for item in (old, new) for matches in item.further_matches[:1]]
-    slots = np.unique(np.concatenate([np.empty(0, np.int64), *parts]))
+    slots = sort_unique(np.concatenate([np.empty(0, np.int64), *parts]))
     return slots[slots < slot_count]
 
 

@@ -36,9 +36,15 @@ def summarize_bitmaps(bitmaps: np.ndarray, first_number: int) -> pa.Array:
 
 
 def summarize_words(group_count: int, groups: Indexes, words: Words) -> pa.Array:
-    """`groups` ascend, and so do the distinct `words` of each."""
-    offsets, data = np.zeros(group_count + 1, np.int64), np.empty(10 * len(words) + 8, np.uint8)
-    _encode_words(*(np.require(item, np.int64, ["C", "W"]) for item in (groups, words)), offsets, data)
+    """`groups` ascend, and so do the `words` of each."""
+    starts = np.searchsorted(groups, np.arange(group_count))
+    return summarize_numbers(np.require(words, np.int64, ["C", "W"]), starts, np.zeros(group_count, np.int64))
+
+
+def summarize_numbers(numbers: np.ndarray, starts: Indexes, bases: Words) -> pa.Array:
+    """A group's words are its ascending `numbers`, from its element of `starts` on, less its base."""
+    offsets, data = np.zeros(len(starts) + 1, np.int64), np.empty(10 * len(numbers) + 8, np.uint8)
+    _encode_numbers(numbers, np.append(starts, len(numbers)), bases, offsets, data)
     return build_array(pa.large_binary(), [offsets, data[: offsets[-1]]], None)
 
 
@@ -88,14 +94,16 @@ def _encode_bitmaps(bitmaps: np.ndarray, first_number: int, offsets: np.ndarray,
 
 
 @numba.njit(cache=True, nogil=True)
-def _encode_words(groups: np.ndarray, words: np.ndarray, offsets: np.ndarray, data: np.ndarray) -> None:
-    address, index = get_address(data), 0
-    for group in range(len(offsets) - 1):
-        previous_number = 0
-        while index < len(words) and groups[index] == group:
-            number, bits = words[index] >> 6, 0
-            while index < len(words) and groups[index] == group and words[index] >> 6 == number:
-                bits |= 1 << (words[index] & 63)
+def _encode_numbers(
+    numbers: np.ndarray, starts: np.ndarray, bases: np.ndarray, offsets: np.ndarray, data: np.ndarray
+) -> None:
+    address = get_address(data)
+    for group, base in enumerate(bases):
+        index, end, previous_number = starts[group], starts[group + 1], 0
+        while index < end:
+            number, bits = (np.int64(numbers[index]) - base) >> 6, 0
+            while index < end and (np.int64(numbers[index]) - base) >> 6 == number:
+                bits |= 1 << ((np.int64(numbers[index]) - base) & 63)
                 index += 1
             address, previous_number = _write_cell(address, number - previous_number, bits), number
         offsets[group + 1] = address - get_address(data)

@@ -90,8 +90,10 @@ class GroupStates:
 
     def add_bitmap(self, bit_index: Operand) -> np.ndarray:
         """Return the words in which `compute_states` sets the bit of each row."""
-        bitmap = np.zeros(bit_index.maximum // 64 + 1, np.uint64)
-        self._bit_setters.append(Operand(Opcode.SET_BITS, (bit_index,), table=(bitmap, 0)))
+        # The kernel reads a word before it writes it. A page of `np.zeros` would fault for both.
+        bitmap = np.full(bit_index.maximum // 64 + 1, 0, np.uint64)
+        parameters = (0, int(self.plan.context.thread_count == 1))
+        self._bit_setters.append(Operand(Opcode.SET_BITS, (bit_index,), parameters, table=(bitmap, 0)))
         return bitmap
 
     def compute_states(self, has_keys: bool) -> None:

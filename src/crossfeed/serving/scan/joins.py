@@ -15,6 +15,7 @@ import duckdb
 import numpy as np
 import pyarrow as pa
 
+from crossfeed.columnar.arrays import sort_unique
 from crossfeed.serving.planning.plan import JoinedRows, JoinRequest, KeyMatch
 from crossfeed.serving.scan.compiler import get_fact_index
 from crossfeed.serving.scan.membership import build_member_test
@@ -170,7 +171,7 @@ def _restrict_scan(scan: ViewScan, key: Value, values: ColumnValues) -> bool:
     """Drop the rows whose `key` is not one of `values`, if those are many. Return whether they are."""
     plan, key = scan.plan, scan.binder.bind_value(key)
     if isinstance(values, np.ndarray) and len(values) <= _MAX_INDEXED_KEY_COUNT:
-        values = np.unique(values)
+        values = sort_unique(values)
     plan.is_reduced = True
     _select_blocks(plan, key, values)
     filters = plan.filters

@@ -21,6 +21,8 @@ from crossfeed.serving.scan.programs import Filter
 
 _MAX_UNSPLIT_STATE_BYTES = 64 << 20
 _MIN_RANGE_ROW_COUNT = 2**20
+_VALUE_RANGE_ROW_COUNT = 2**22
+_MAX_UNSPLIT_GROUP_COUNT = 64
 _SAMPLED_BLOCK_COUNT = 64
 _MAX_CLUSTERED_SPREAD = 0.5
 _MERGED_GROUP_COST = 40  # In units of a row that a range filters out.
@@ -32,14 +34,19 @@ GroupFunction = Callable[[ScanPlan, list[Operand]], pa.Table]
 
 
 def compute_in_ranges(
-    plan: ScanPlan, keys: list[Operand], state_bytes: int, compute: GroupFunction
+    plan: ScanPlan, keys: list[Operand], state_bytes: int, keeps_values: bool, compute: GroupFunction
 ) -> pa.Table:
-    """Return all groups. Each has about `state_bytes`. Raises UnsupportedError."""
+    """Return all groups. Each has about `state_bytes`. Raises UnsupportedError.
+
+    If an aggregate `keeps_values`, ranges of a clustered key let those fit the CPU's caches.
+    """
     group = combine_operands(keys)
-    if (
-        plan.max_row_count < 2 * _MIN_RANGE_ROW_COUNT
-        or min(group.maximum, plan.max_group_count) * state_bytes <= _MAX_UNSPLIT_STATE_BYTES
-    ):
+    is_small = min(group.maximum, plan.max_group_count) * state_bytes <= _MAX_UNSPLIT_STATE_BYTES
+    value_range_count = plan.max_row_count // _VALUE_RANGE_ROW_COUNT if keeps_values else 0
+    has_many_values = (
+        value_range_count > 1 and _MAX_UNSPLIT_GROUP_COUNT < group.maximum < plan.max_group_count
+    )
+    if plan.max_row_count < 2 * _MIN_RANGE_ROW_COUNT or (is_small and not has_many_values):
         return compute(plan, keys)
     sample, stride = plan.sample_blocks(_SAMPLED_BLOCK_COUNT)
     digits = [combine_operands([key]) for key in keys]
@@ -47,6 +54,12 @@ def compute_in_ranges(
     key_index = int(np.argmin(spreads))
     if (spread := spreads[key_index]) > _MAX_CLUSTERED_SPREAD:
         key_index, spread = int(np.argmax([digit.maximum for digit in digits])), 1.0
+    if is_small and spread == 1:
+        return compute(plan, keys)
+    if is_small:
+        ranges = _KeyRanges(plan, keys, key_index, is_clustered=True, thread_count=plan.context.thread_count)
+        starts = ranges.choose_starts(np.empty(0), min(int(1 / spread), value_range_count))
+        return ranges.compute_groups(starts, compute)
     numbers, sampled_digits = sample.collect_words([group, digits[key_index]])
     _, first_rows, counts = np.unique(numbers, return_index=True, return_counts=True)
     # Heaps' law. Its exponent is the share of the sample's groups that have one row.

@@ -266,7 +266,7 @@ class ScanPlan:
 
     def _restrict_further_passes(self, selection: BlockSelection) -> Iterator[Pass]:
         for item in self.passes[1:]:
-            is_read = np.isin(item.selection.blocks, selection.blocks)
+            is_read = np.isin(item.selection.blocks, selection.blocks, assume_unique=True)
             yield Pass(item.entries, item.selection.filter_blocks(is_read))
 
     def _apply_ranges(

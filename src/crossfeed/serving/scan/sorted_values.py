@@ -9,8 +9,10 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, Mask
+from crossfeed.serving.scan.distinct_summaries import summarize_numbers, summarize_words
 from crossfeed.serving.scan.group_states import GroupStates
 from crossfeed.serving.scan.operands import MemoryLimitError, Operand, combine_operands
 from crossfeed.serving.scan.plan import ScanPlan
@@ -54,6 +56,23 @@ def count_distinct_words(states: GroupStates, operand: Operand) -> Indexes:
         is_first = item.mark_distinct()
         results[item.indexes][has_words] = np.add.reduceat(is_first, item.starts[has_words], dtype=np.uint32)
     return results
+
+
+def summarize_distinct_words(states: GroupStates, operand: Operand) -> pa.Array:
+    """Like `count_distinct_words`, with the results in the form of `distinct_summaries`."""
+    no_words, parts = np.empty(0, np.int64), list[pa.Array]()
+    for item in sort_words(states, operand, states.get_counts(operand)):
+        parts.append(summarize_words(item.indexes.start - sum(map(len, parts)), no_words, no_words))
+        if item.words is None and max(-item.null_word, int(item.numbers[-1])) < MAX_WORD // 2:
+            bases = states.numbers[item.indexes] * item.digit_count - item.null_word
+            parts.append(summarize_numbers(item.numbers, item.starts, bases))
+        else:
+            words = item.read_words(np.arange(len(item.numbers)))
+            parts.append(summarize_numbers(words, item.starts, np.zeros(len(item.starts), np.int64)))
+        if sum(part.nbytes for part in parts) > states.plan.context.max_state_bytes:
+            raise MemoryLimitError
+    parts.append(summarize_words(len(states.numbers) - sum(map(len, parts)), no_words, no_words))
+    return pa.concat_arrays(parts)
 
 
 def list_distinct_words(states: GroupStates, operand: Operand) -> np.ndarray:

@@ -10,9 +10,8 @@ import msgspec
 import pyarrow as pa
 
 from crossfeed.cluster.transport.messages import RunFragment
-from crossfeed.columnar.arrays import get_array, get_arrays
-from crossfeed.columnar.hashing import assign_group_ids_by_hash
-from crossfeed.model.types import get_arrow_type, quote_identifier
+from crossfeed.columnar.arrays import get_array
+from crossfeed.model.types import quote_identifier
 from crossfeed.serving.administration.row_filters import get_row_filter
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
@@ -40,12 +39,10 @@ from crossfeed.serving.planning.runner import (
     combine_batches,
     run_with_replanning,
 )
-from crossfeed.serving.scan.distinct_summaries import count_distinct_members
-from crossfeed.serving.scan.kernel_aggregates import build_cast, build_result_column, parse_quantile
+from crossfeed.serving.scan.kernel_aggregates import build_cast, build_result_column
 from crossfeed.serving.scan.local_query import NOT_SUMMARIZED_STATE
 from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.requests import Value
-from crossfeed.serving.scan.summaries import merge_windows
 from crossfeed.serving.sharding.fragments import (
     DECLINED_STATE,
     Fragment,
@@ -53,6 +50,7 @@ from crossfeed.serving.sharding.fragments import (
     build_scan_fragment,
     list_queries,
 )
+from crossfeed.serving.sharding.merging import MERGE_MEMORY_FACTOR, merge_summaries
 from crossfeed.serving.sharding.spool import ByteBudget, Spool
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, get_duckdb_type
 from crossfeed.serving.store.instance import create_spill_directory
@@ -61,7 +59,6 @@ from crossfeed.serving.subscriptions.differences import get_subtracted_id
 from crossfeed.serving.wire.pg_types import ResultColumn
 
 _DATA_EXCEPTION_CLASS = "22"
-_MERGE_MEMORY_FACTOR, _UNION_MEMORY_FACTOR = 4, 1.5
 _MIN_RANKED_ROW_COUNT = 2000
 # These are the same after a conversion to Arrow and back.
 _FORWARDED_TYPES = {*NATIVE_TYPES.values(), "VARCHAR"} - {"INTERVAL", "TIME", "UUID"}
@@ -163,12 +160,12 @@ class ShardedQuery(PlanRunner):
         with suppress(UnsupportedError, StepDeclinedError):
             if prepared := self._prepare_scan(request):
                 spool = self._gather_rows(request.view_name, prepared[0], request.kind)
-                if self._fits_in_memory(_MERGE_MEMORY_FACTOR * spool.byte_count):
+                if self._fits_in_memory(spool):
                     return _restore_columns(spool.read_table(), prepared[1])
         return None
 
-    def _fits_in_memory(self, byte_count: float) -> bool:
-        return byte_count <= self._context.database.query_limits.memory_bytes
+    def _fits_in_memory(self, spool: Spool) -> bool:
+        return MERGE_MEMORY_FACTOR * spool.byte_count <= self._context.database.query_limits.memory_bytes
 
     def _run_scan(self, request: ScanRequest) -> str | None:
         try:
@@ -235,17 +232,12 @@ class ShardedQuery(PlanRunner):
 
     def _merge_rows(self, request: ScanRequest, types: list[str], spool: Spool) -> pa.Table | None:
         """Return the rows that the query needs, or None to leave them in `spool`. Raises UnsupportedError."""
-        summarized = list(filter(request.has_summary, request.aggregates))
-        if not (summarized or request.top):
+        if any(map(request.has_summary, request.aggregates)):
+            rows = merge_summaries(request, types, spool, self._context.database.query_limits.memory_bytes)
+        elif request.top and self._fits_in_memory(spool):
+            rows = spool.read_table().combine_chunks()
+        else:
             return spool.small_table
-        has_only_sets = summarized and all(call.is_distinct for call in summarized)
-        byte_count = spool.byte_count * (_UNION_MEMORY_FACTOR if has_only_sets else _MERGE_MEMORY_FACTOR)
-        if not self._fits_in_memory(byte_count):
-            if summarized:
-                raise UnsupportedError
-            return None
-        rows = spool.read_table()
-        rows = (_merge_summaries(request, types, rows) if summarized else rows).combine_chunks()
         if request.top and self.shortcuts.searches_top_groups and len(rows) > _MIN_RANKED_ROW_COUNT:
             columns = _restore_columns(rows, types)
             if columns and (ranking := rank_groups(request, columns)):
@@ -317,20 +309,3 @@ def _restore_types(types: Sequence[str]) -> list[Value]:
 
 def _restore_columns(rows: pa.Table, types: Sequence[str]) -> list[pa.Array] | None:
     return evaluate_values(_restore_types(types), combine_batches(rows.to_batches(), rows.schema))
-
-
-def _merge_summaries(request: ScanRequest, types: list[str], rows: pa.Table) -> pa.Table:
-    """Replace each summary by the result of its group. Raises UnsupportedError."""
-    names, key_count = rows.column_names, len(request.values)
-    arrays = get_arrays(rows, names[:key_count])
-    keys = [array.cast(get_arrow_type(name)) for array, name in zip(arrays, types, strict=False)]
-    groups, group_count = assign_group_ids_by_hash(keys or [pa.repeat(0, len(rows))])
-    for index, call in enumerate(request.aggregates, key_count):
-        if not request.has_summary(call):
-            arrays.append(rows.column(index))
-        elif call.is_distinct:
-            arrays.append(count_distinct_members(rows.column(index), groups, group_count).take(groups))
-        else:
-            arguments = (groups, group_count, parse_quantile(call), get_arrow_type(types[index]))
-            arrays.append(merge_windows(get_array(rows, names[index]), *arguments).take(groups))
-    return pa.table(arrays, names)

@@ -92,7 +92,7 @@ class Spool:
         return None if self.byte_count > _MAX_DECOMPRESSED_BYTES else self.read_table().combine_chunks()
 
     def read_table(self) -> pa.Table:
-        return pa.concat_tables(self._read_tables())
+        return pa.concat_tables(self.read_tables())
 
     @cached_property
     def schema(self) -> pa.Schema:
@@ -105,10 +105,10 @@ class Spool:
         return len(self._read_chunk(largest)) * byte_count // largest.size
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:
-        for table in self._read_tables():
+        for table in self.read_tables():
             yield from table.to_batches()
 
-    def _read_tables(self) -> Iterator[pa.Table]:
+    def read_tables(self) -> Iterator[pa.Table]:
         """Shards differ in offset widths and time zone labels if only some of them have used DuckDB."""
         schema = None
         for table in map(self._read_chunk, self.locations):

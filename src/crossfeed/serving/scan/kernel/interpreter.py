@@ -172,7 +172,7 @@ def run_program(
             elif opcode == Opcode.ZONE:
                 _write_zone(as_pointer(tables[p, 0] + 16 * block, np.int64), a, mask, count)
             elif opcode == Opcode.SET_BITS:
-                set_bits(tables[p, 0], a, mask, out, count)
+                set_bits(tables[p, 0], a, mask, out, q == 1, count)
             elif opcode == Opcode.INCREMENT:
                 state = as_pointer(state_address, np.int64)
                 for row in range(count):

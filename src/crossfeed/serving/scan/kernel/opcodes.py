@@ -51,7 +51,7 @@ class Opcode(IntEnum):
     COMPACT = auto()
     EMIT = auto()  # To row p of the output.
     ZONE = auto()  # Writes the least and the greatest a of the unmasked rows to the block's row of table p.
-    SET_BITS = auto()  # Sets bit a of table p, which threads may share.
+    SET_BITS = auto()  # Sets bit a of table p, which threads share unless q is 1.
     INDEX_GROUPS = auto()  # Group a has state a + 1, and masked rows state 0, in one of q + 1 sets of p.
     ONE_GROUP = auto()  # All rows have state 1. `INCREMENT` cannot follow it.
     HASH_GROUPS = auto()  # States are assigned in order, and each ends with its group's key a.

@@ -36,7 +36,7 @@ def add_bits(bitmap: np.ndarray, indexes: np.ndarray) -> None:
 
 
 @numba.njit
-def set_bits(address: int, a: Any, mask: Any, missing: Any, count: int) -> None:
+def set_bits(address: int, a: Any, mask: Any, missing: Any, is_private: bool, count: int) -> None:
     """Most bits are set already. Threads that only read a cache line can share it."""
     words, missing_count = as_pointer(address, np.int64), 0
     for row in range(count):
@@ -49,7 +49,10 @@ def set_bits(address: int, a: Any, mask: Any, missing: Any, count: int) -> None:
         is_missing, missing[missing_count] = missing[row], a[row]
         missing_count += is_missing
     for row in range(missing_count):
-        _or_atomically(as_pointer(address + 8 * (missing[row] >> 6), np.int64), 1 << (missing[row] & 63))
+        if is_private:
+            words[missing[row] >> 6] |= 1 << (missing[row] & 63)
+        else:
+            _or_atomically(as_pointer(address + 8 * (missing[row] >> 6), np.int64), 1 << (missing[row] & 63))
 
 
 @numba.njit(inline="always")
