@@ -18,6 +18,7 @@ from crossfeed.model.access import LookupTotals
 from crossfeed.model.changes import Changes
 from crossfeed.model.deltas import Delta
 from crossfeed.model.hot_keys import HotKeyReport, HotKeys
+from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.row_errors import ViewErrors
 
 # A row of a batch has slots, hashes and group ids. Its columns are read, evaluated and sent.
@@ -45,6 +46,8 @@ class Step:
         memory_limit: The bytes for the intermediate rows of one range. More rows are processed in batches.
         fills: By the name of each new stage whose input 0 had rows before it.
         inexact_mirrors: The names of the mirrors for which `is_exact` does not hold, although it is true.
+        key_partitions: By the name of a keyed mirror, the partitions of the only keys whose changes apply.
+        max_joined_row_count: A join that changes more rows in one range raises `TransientError`.
     """
 
     first_row_id: int
@@ -57,6 +60,8 @@ class Step:
     fills: dict[str, Fill] = field(default_factory=dict)
     memory_limit: int = DEFAULT_STEP_MEMORY_BYTES
     inexact_mirrors: frozenset[str] = frozenset()
+    key_partitions: dict[str, PartitionRange] = field(default_factory=dict)
+    max_joined_row_count: int = NO_LIMIT
 
     def is_mirror_exact(self, name: str) -> bool:
         return self.is_exact and name not in self.inexact_mirrors

@@ -276,7 +276,8 @@ class ViewRecord(msgspec.Struct, frozen=True, omit_defaults=True):
             loaded.
         cursors: Empty while chunks are being loaded.
         initial_copies: By mirror name, until the build is published.
-        previewed_sequences: By `ShardId.key`, the end of the log that was applied early, with a chunk.
+        previewed_sequences: By `ShardId.key`, the end of the log that was applied early, with a chunk
+            or in slices.
         repair_counts: By `ShardId.key`, the number of the last repair that was requested.
         repair_causes: By `ShardId.key`, for the repairs that are pending. While there is one, `manifest`
             stays as it is.

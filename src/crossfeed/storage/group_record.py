@@ -13,6 +13,7 @@ from crossfeed.storage.build_records import Cursor, ShardId, ViewDefinition, Vie
 from crossfeed.storage.manifest import ManifestRef
 
 NO_STORED_VIEW = StoredView.from_flat_relation("", 0, ())
+SLICING_CAUSE = "a change to one of its tables is rewriting many of its rows"
 
 
 class Building(msgspec.Struct, frozen=True, tag=True, array_like=True):

@@ -15,12 +15,23 @@ from crossfeed.engine.distribution.routing import Channel, Delivery, Received, R
 from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.mirrors.range_deletes import delete_changed_keys
 from crossfeed.engine.mirrors.sharded_changes import list_deliveries, list_range_deletes
-from crossfeed.model.changes import Changes
+from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.errors import DataError
+from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Mirror
 from crossfeed.sources.multisets import DIGEST_COLUMN, add_weights, consolidate_rows
 
 ShardChanges = list[tuple[int, Changes]]
+
+
+def select_keys(mirror: Mirror, inputs: dict[Channel, Changes], partitions: PartitionRange) -> None:
+    """Keep the changes to the keys in `partitions`, and none of a shard in which one affects other keys."""
+    for channel in [channel for channel in inputs if channel[0] == mirror.name]:
+        changes = inputs.pop(channel)
+        if not (changes.truncate or changes.range_deletes or (changes.operations == Operation.MOVE).any()):
+            numbers = compute_partitions(get_arrays(changes.rows, mirror.table.primary_key))
+            if len(indexes := np.flatnonzero((numbers >= partitions.start) & (numbers < partitions.end))):
+                inputs[channel] = changes.take(indexes)
 
 
 def collapse_inputs(

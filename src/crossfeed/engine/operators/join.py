@@ -32,6 +32,7 @@ from crossfeed.engine.relations.layout import get_lineage_name
 from crossfeed.engine.relations.relation import Relation
 from crossfeed.engine.step import Step, StepContext
 from crossfeed.model.deltas import Delta
+from crossfeed.model.errors import TransientError
 from crossfeed.model.hot_keys import NO_HOT_KEYS, HotKeyReport, KeyDigests
 from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import Stage
@@ -56,6 +57,14 @@ class TupleChanges(NamedTuple):
     def get_shared_searches(self) -> dict[Hashable, Tuples]:
         """Return where to keep what is derived from a batch. Only a single one can be shared."""
         return self.shared_searches if self.shared_searches is not None and self.is_single_batch else {}
+
+
+def _limit_tuples(pairs: Iterator[tuple[Tuples, Tuples]], max_count: int) -> Iterator[tuple[Tuples, Tuples]]:
+    count = 0
+    for deleted, added in pairs:
+        if (count := count + max(len(deleted[0]), len(added[0]))) > max_count:
+            raise TransientError(f"a join changes over {max_count} rows, so the step is split into slices")
+        yield deleted, added
 
 
 class JoinOperator(Operator):
@@ -176,6 +185,8 @@ class JoinOperator(Operator):
                 ((item, no_tuples) for item in deleted), ((no_tuples, item) for item in added)
             )
 
+        if len(reader.relations) > 1 and self._stage.name not in context.step.fills:
+            pairs = _limit_tuples(pairs, context.step.max_joined_row_count)
         changes = TupleChanges(driver, join.evaluator, pairs, is_single_batch, searches)
 
         def select_changed(deleted: Tuples, added: Tuples) -> tuple[Tuples, Tuples]:

@@ -5,7 +5,12 @@ from collections.abc import Generator, Sequence
 import numpy as np
 
 from crossfeed.engine.distribution.routing import Delivery, Received
-from crossfeed.engine.mirrors.change_routing import ShardChanges, collapse_inputs, list_change_deliveries
+from crossfeed.engine.mirrors.change_routing import (
+    ShardChanges,
+    collapse_inputs,
+    list_change_deliveries,
+    select_keys,
+)
 from crossfeed.engine.mirrors.partial_mirror import PartialResolver
 from crossfeed.engine.mirrors.range_deletes import delete_stored_keys
 from crossfeed.engine.mirrors.resolve import MirrorResolver
@@ -39,6 +44,8 @@ class MirrorOperator(Operator):
         access, is_exact = step.partial_accesses.get(name), step.is_mirror_exact(name)
         received = context.take_staged_rows(name)
         if received is None:
+            if partitions := step.key_partitions.get(name):
+                select_keys(self._mirror, context.inputs, partitions)
             changes, deliveries = collapse_inputs(
                 self._mirror, context.inputs, access is not None, self._evaluator
             )

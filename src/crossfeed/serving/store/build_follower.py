@@ -16,6 +16,7 @@ from crossfeed.serving.store.checkpoint_copies import CheckpointCopy
 from crossfeed.serving.store.checkpoints import StoreCheckpoint, get_checkpoint_name
 from crossfeed.serving.store.table_replica import TableReplica
 from crossfeed.serving.store.view_store import ViewStore
+from crossfeed.storage.group_record import SLICING_CAUSE
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 from crossfeed.storage.records import ViewRecord
 
@@ -120,6 +121,8 @@ class BuildFollower(BuildReports):
             if (record.manifest, record.stored_view) == (self.served.manifest, self.served.stored_view):
                 self._database.set_status(self.build_status(record))
                 self.served, self.is_withdrawn = record, False
+                if record.stale_cause == SLICING_CAUSE:  # Otherwise all slices would delay the group at once.
+                    self._replica.advance_to(record.latest)
             elif is_migrated or self._replica.is_reload_faster(record):
                 # A migration replaces all layers. Queries wait for this load instead of failing.
                 self.drop_table()

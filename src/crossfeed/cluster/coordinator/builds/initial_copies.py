@@ -46,6 +46,7 @@ class OriginState:
     def is_continued(self, mirror: Mirror) -> bool:
         """Return whether the build has all rows, and capture keeps the log from its cursors."""
         is_in_repair = any(key.key in self.record.repair_causes for key in list_shards(mirror))
+        is_in_repair |= bool(self.record.previewed_sequences)
         incomplete = {*self.definition.invalid_mirrors, *self.record.partial_mirrors}
         return not is_in_repair and self.get_mirror_name(mirror) not in incomplete
 
@@ -88,7 +89,8 @@ async def copy_next_mirror(
         behind = [
             origin for origin in origin_builds if backfills and not origin.has_reached(mirror, backfills)
         ]
-        if any(not origin.is_stopped for origin in behind):
+        sliced = [origin for origin in origin_builds if origin.record.previewed_sequences]
+        if any(not origin.is_stopped for origin in (*behind, *sliced)):
             continue
 
         with ExitStack() as resources:

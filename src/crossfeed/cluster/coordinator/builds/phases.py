@@ -20,7 +20,15 @@ from crossfeed.cluster.coordinator.builds import transitions
 from crossfeed.cluster.coordinator.builds.gaps import Gap
 from crossfeed.engine.joins.fill import NO_ROWS
 from crossfeed.model.positions import LogOffset
-from crossfeed.storage.group_record import NO_STORED_VIEW, Building, Frozen, GroupRecord, Live, OutputPhase
+from crossfeed.storage.group_record import (
+    NO_STORED_VIEW,
+    SLICING_CAUSE,
+    Building,
+    Frozen,
+    GroupRecord,
+    Live,
+    OutputPhase,
+)
 from crossfeed.storage.history import NUMBERS_PER_ERA, get_era
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.records import PartialMirror, ShardId, ViewDefinition, ViewRecord
@@ -105,11 +113,14 @@ def request_repairs(record: GroupRecord, build: int, gaps: Mapping[ShardId, Gap]
 
 
 def finish_schedule(mirror_set: ViewRecord, is_exact: bool) -> ViewRecord:
-    """End the first load of a set that `is_exact`, and release the manifest of an applied repair."""
+    """End the first load of a set that `is_exact`, and forget an applied repair and replayed slices."""
     if mirror_set.manifest.sequence and not mirror_set.repair_causes:
         mirror_set = replace(mirror_set, manifest=ManifestRef())
     if mirror_set.version is None and is_exact:
         return replace(mirror_set, version=1, initial_copies={}, previewed_sequences={})
+    if mirror_set.version is not None and (previewed := mirror_set.previewed_sequences):
+        behind = (c.shard_id.key for c in mirror_set.cursors if c.sequence < previewed.get(c.shard_id.key, 0))
+        return replace(mirror_set, previewed_sequences={key: previewed[key] for key in behind})
     return mirror_set
 
 
@@ -130,6 +141,8 @@ class _LivePositions:
                 return cause
             if mirror_set.version is None:
                 return CATCHING_UP_CAUSE
+            if mirror_set.previewed_sequences:
+                return SLICING_CAUSE
             for cursor in mirror_set.cursors if len(record.mirror_sets) > 1 else ():
                 position = (cursor.position.log_offset, cursor.sequence)  # Segments may share an offset.
                 expected = self._positions.get(cursor.shard_id) or added.setdefault(cursor.shard_id, position)

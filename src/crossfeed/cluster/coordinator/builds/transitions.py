@@ -119,8 +119,12 @@ def request_repairs(record: ViewRecord, gaps: Mapping[ShardId, Gap]) -> ViewReco
     """Return the record that asks each shard's capture for its differences from the build's mirrors."""
     counts = {key.key: record.repair_counts.get(key.key, 0) + 1 for key in gaps}
     tables = {**record.repair_tables, **{key.key: gap.table_names for key, gap in gaps.items()}}
+    previewed = record.previewed_sequences
+    if record.version is not None:  # A comparison also covers the slices of a fan-out.
+        previewed = {key: previewed[key] for key in previewed.keys() - counts.keys()}
     return replace(
         abandon_moves(record),
+        previewed_sequences=previewed,
         repair_counts=record.repair_counts | counts,
         repair_causes=record.repair_causes | {key.key: gap.cause for key, gap in gaps.items()},
         repair_tables={key: names for key, names in tables.items() if names},

@@ -101,6 +101,8 @@ class VersionAttempt:
             fills={name: Fill(*item, fill_row_count) for name, item in record.fills.items()},
             inexact_mirrors=self.inexact_mirrors,
             memory_limit=self.memory_limit,
+            key_partitions=planned.limits.key_partitions,
+            max_joined_row_count=planned.limits.max_joined_row_count,
         )
         range_count, requests = len(self.runners), []
         max_deferred_size = max(_DEFERRED_SIZE // range_count, _MIN_DEFERRED_SIZE_PER_RANGE)

@@ -17,6 +17,7 @@ from crossfeed.cluster.coordinator.access_paths.controller import StepAccess
 from crossfeed.cluster.coordinator.builds import phases, transitions
 from crossfeed.cluster.coordinator.builds.mirror_set import MirrorSet
 from crossfeed.cluster.coordinator.builds.registry import Builds
+from crossfeed.cluster.coordinator.steps.fan_outs import FanOutSlicer, StepLimits
 from crossfeed.cluster.coordinator.steps.scheduling import (
     STEP_SIZE_PER_RANGE,
     GroupLimits,
@@ -44,6 +45,7 @@ class PlannedStep:
 
     step_input: StepInput = field(default_factory=StepInput)
     accesses: Mapping[int, StepAccess] = field(default_factory=dict)
+    limits: StepLimits = field(default_factory=StepLimits)
 
 
 @dataclass(frozen=True)
@@ -91,9 +93,11 @@ class VersionPlanner:
         self._views: list[ViewDefinition] = []
         self._table_names: dict[str, set[str]] = {}
         self._readers: dict[int, set[int]] = {}
+        self._slicer = FanOutSlicer()
 
     def set_definitions(self, definitions: phases.Definitions) -> None:
         self.definitions = definitions
+        self._slicer.set_definitions(definitions)
         self._views = [item for item in definitions.values() if not item.is_shared_mirror]
         self.plans = tuple(
             replace(item.plan, read_columns=tuple(item.read_columns.items()))
@@ -156,7 +160,7 @@ class VersionPlanner:
         return frozenset(
             mirror.name
             for build, item in record.mirror_sets.items()
-            if item.version is None or item.repair_causes
+            if item.version is None or item.repair_causes or item.previewed_sequences
             for mirror in self.definitions[build].plan.mirrors
         )
 
@@ -189,12 +193,18 @@ class VersionPlanner:
         is_idle = not unfinished and all(sets[b].cursors and not sets[b].repair_causes for b in schedulers)
         schedules = create_schedules() if is_idle else await asyncio.to_thread(create_schedules)
         log_steps, chunk_steps, scheduled_sets = list[list[PlannedStep]](), list[list[PlannedStep]](), []
+        limits = StepLimits()
+        if len(sets) > 1 and aligned_at is None and not state.is_consolidating:
+            limits = self._slicer.slice_schedules(
+                record, schedules, self._get_memory_size(state), range_count
+            )
         for build, schedule in schedules.items():
             is_exact = schedule.record.version is None and schedulers[build].is_exact(schedule.record)
             scheduled_sets.append(scheduled := phases.finish_schedule(schedule.record, is_exact))
             steps = self._plan_accesses(base.mirror_sets[build], scheduled, schedule.steps, state)
             (log_steps if sets[build].cursors else chunk_steps).append(steps)
         steps = _merge_steps(log_steps) + _merge_steps(chunk_steps)
+        steps[:1] = (PlannedStep(step.step_input, step.accesses, limits) for step in steps[:1])
         record = phases.set_mirror_sets(record, *scheduled_sets)
         stop_causes = dict(self._find_pair_errors(record, inputs)) | inputs.list_freeze_causes()
         needs_step = bool(record.fills) or record.needs_step
@@ -207,6 +217,7 @@ class VersionPlanner:
             self.mirror_sets[build].access.add_results(record.mirror_sets[build], access, results)
             for build, access in step.accesses.items()
         )
+        self._slicer.record_step()
         failed_names = {name for result in results for name in result.errors}
         return replace(
             phases.set_mirror_sets(record, *changed_sets),
@@ -228,6 +239,9 @@ class VersionPlanner:
     def finish_version(self, base: GroupRecord, record: GroupRecord, planned: PlannedVersion) -> GroupRecord:
         return phases.advance_outputs(base, record, self.definitions, planned.stop_causes)
 
+    def _get_memory_size(self, state: transitions.BuildState) -> int:
+        return state.get_step_memory(self._builds.get_config().cluster.step_memory_bytes)
+
     def _find_aligned_time(self, inputs: GroupInputs) -> float | None:
         """Return the time up to which the slowest source is complete, if a view asks for alignment."""
         views = self._builds.get_config().views
@@ -244,7 +258,7 @@ class VersionPlanner:
         held_sources: Mapping[int, Collection[str]],
     ) -> Iterator[tuple[int, Schedule]]:
         """A view's sets load their chunks in the order of their builds. All sets share one step's size."""
-        memory_size = state.get_step_memory(self._builds.get_config().cluster.step_memory_bytes)
+        memory_size = self._get_memory_size(state)
         step_size = chunk_size = STEP_SIZE_PER_RANGE * range_count * memory_size // DEFAULT_STEP_MEMORY_BYTES
         loading_views: set[int] = set()
         for build, scheduler in inputs.schedulers.items():
