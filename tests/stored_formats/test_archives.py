@@ -37,6 +37,9 @@ def test_archived_pipeline_resumes_without_a_reload(tmp_path, name):
 
     with ObservedPipeline(tmp_path / "crossfeed.toml") as pipeline:
         wait_until_exact(pipeline, tables)
+        if name == "format-2-layered-views":
+            sql = "SELECT view_name FROM crossfeed.views WHERE group_name = 'priced' ORDER BY 1"
+            pipeline.wait_for(lambda: pipeline.query(sql) == [("daily",), ("priced",), ("totals",)])
         append_to_tables()
         for path, contents in data_files.items():
             path.write_bytes(contents)
