@@ -152,6 +152,9 @@ class JoinOperator(Operator):
         has_hot_inputs = self._hot_keys.has_hot_inputs(context.step.hot_keys)
         sizes = map(Relation.estimate_row_size, reader.relations, self._update_filter.stored_names)
         batch_row_count = context.get_batch_row_count(row_size=sum(sizes) + 8 * len(reader.relations))
+        is_limited = len(reader.relations) > 1 and self._stage.name not in context.step.fills
+        if is_limited:  # A step that will be abandoned should not compute a larger batch first.
+            batch_row_count = min(batch_row_count, context.step.max_joined_row_count)
         input_delta = self._periods.find_effective_delta(batch_row_count) if self._periods else None
         is_shared = not (has_hot_inputs or input_delta or self._stage.name in context.step.fills)
         searches = context.get_shared_searches() if is_shared else None
@@ -185,7 +188,7 @@ class JoinOperator(Operator):
                 ((item, no_tuples) for item in deleted), ((no_tuples, item) for item in added)
             )
 
-        if len(reader.relations) > 1 and self._stage.name not in context.step.fills:
+        if is_limited:
             pairs = _limit_tuples(pairs, context.step.max_joined_row_count)
         changes = TupleChanges(driver, join.evaluator, pairs, is_single_batch, searches)
 
