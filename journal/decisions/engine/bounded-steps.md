@@ -33,8 +33,24 @@ Evaluating a quarter of a batch at a time gave 395 MB, and 42 s of CPU against 3
 
 A smaller limit is slower. The tier change of 1.5M orders took 2.0 s with 256 MB, 3.2 s with 64 MB and 5.8 s with 16 MB, probably because its groups are then spilled.
 
+`benchmarks/groups.py changes rejoined 500000 1000` backfills an aggregate that is joined again, in steps of 25M joined rows. The whole process, with its generator, peaked at 600 MB.
+
+## Ordered operators and first matches
+
+These built their whole delta, so one change at the start of a running sum held every row of its partition. They now yield parts, and each is applied before the next is computed.
+
+| Operator | A batch |
+|---|---|
+| Window, as-of match | A range of ranks, cut between peers. A running function reads its carry from the batch before, which is already stored. A frame without a bound is cut only between partitions, since each batch would evaluate all of it |
+| Ranking | Whole groups. A larger group is first cut to its prefix, one batch at a time |
+| Group summary | Whole groups |
+| First matches | Left rows, whose prefixes are independent. With several batches the probe starts from the left rows, since probing from the added right rows would repeat for each batch |
+
+Their peak memory was not measured. A test checks that no query of a running sum over 50,000 rows has over 10,000 under a limit of 2 MB.
+
 ## Not built
 
-- Lookups, rankings, windows and joins with a match limit still hold what they change. A stored stage keeps 8 to 30 bytes for each changed row.
+- All rows of a lookup key still come in one reply. Paging needs a further request in every connector.
+- A stored stage keeps 8 to 30 bytes for each changed row, and an ordered operator the index entries and ranks of its changed input rows. A ranking that indexes a large group sorts all of its keys at once.
 - **Slices across versions**, which would let other sources advance during a rewrite. The single step takes about 2 µs of CPU for a row in this benchmark, so 20M rows hold a group for 10 s on four workers.
   Slices need the changed relation in two states over several commits, and readers that hide the slices until the last, as in [the staged design](fan-out.md). They were not measured against the single step.

@@ -1,5 +1,7 @@
 # The exchange between workers
 
+> Superseded in part by [The fixed cost of a step in the workers](fixed-cost-of-a-step.md).
+
 ## Problem
 
 Every range sent a message to every other in each round, with one table per mirror and source shard, and then

@@ -1,5 +1,7 @@
 # What the views of a group share in a step
 
+> Superseded in part by [The fixed cost of a step in the workers](fixed-cost-of-a-step.md).
+
 ## Problem
 
 With [shared mirrors](groups-fill-in-place.md) alone, twenty views took about 16 µs of CPU for a change and 8 times the state of one. The targets are 6 µs and 3 times.

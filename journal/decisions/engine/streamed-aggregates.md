@@ -1,5 +1,7 @@
 # Aggregates store no input, and run below the join of small tables
 
+> Superseded in part by [`min` and `max` rank distinct values](extremes-of-distinct-values.md) and [Rate cards with validity periods](validity-periods.md).
+
 ## Problem
 
 An aggregate stored every joined row, only to read its old values at a delete. Under `sum(amount * rate)` by tier and day, a new rate card
