@@ -11,7 +11,7 @@ import pytest
 from crossfeed.model.errors import CacheCorruptionError
 from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.shared_memory import SharedMapping, allocate_shared, get_shared_heap
-from crossfeed.serving.store.sharing import Publisher, Subscriber
+from crossfeed.serving.store.sharing import Publisher, Subscriber, Update
 from tests.serving.store.reference import ComparedTable, build_binary
 from tests.serving.store.test_tables import CUSTOMER, NOTE, VIEW, select_orders
 
@@ -75,6 +75,29 @@ def test_held_replicas_keep_their_rows_while_memory_is_reused(
         replication.send_reports()
     for version, expected in held:
         assert table.read_actual(version) == expected
+
+
+def test_merged_updates_give_the_last_version_and_release_the_others(context, tmp_path, replication):
+    reader, merged, generator = replication.readers[0], Update({}, {}), random.Random(2)
+    apply_update, reader.apply_update = reader.apply_update, lambda item: merged.add_later_update(item) or {}
+    table = ComparedTable(context, BufferPool(tmp_path, 2**16), VIEW)
+    for step in range(30):
+        table.change_rows(
+            "orders", f"hash(id1, {step}) % 9 = 0", select_orders(step * 900, step * 900 + 3000)
+        )
+        table.change_rows("tiers", insert_query=f"SELECT i, i, 'tier {step}' FROM range(2500) t(i)")
+        replication.publisher.set_roots({"orders": table.version})
+        if generator.random() < 0.3 or step == 29:
+            reader.roots |= apply_update(merged)
+            merged, reader.apply_update, deferring = Update({}, {}), apply_update, reader.apply_update
+            assert table.read_actual(reader.roots["orders"]) == table.read_expected()
+            reader.apply_update = deferring
+        replication.send_reports()
+    replication.publisher.set_roots({"orders": None})
+    reader.roots |= apply_update(merged)
+    gc.collect()
+    replication.send_reports()
+    assert replication.publisher._entries.keys() == reader._replicas.keys()
 
 
 def test_late_reader_gets_the_latest_version_and_shares_its_segments_with_the_next(

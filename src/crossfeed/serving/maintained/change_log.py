@@ -54,7 +54,8 @@ from crossfeed.serving.store.words import NULL_WORD, Words, encode_words
 
 MAX_TERM_SHARE = 0.125
 """Of the table's rows. With a larger term, scanning again is faster."""
-_MAX_TERM_ROW_COUNT = 4_000_000
+_MIN_CELL_LIMIT, _MAX_CELL_LIMIT, _ROWS_PER_CELL = 2_000_000, 6_000_000, 32
+"""Queries wait for a term, which takes about 60 ns for each row and column, so its size has a limit too."""
 _MAX_PENDING_VERSION_COUNT = 32
 _MERGED_SEGMENT_COUNT = 8
 _MAX_DICTIONARY_LENGTH, _MAX_DICTIONARY_BYTES = 2**17, 8 << 20
@@ -144,11 +145,12 @@ class _VersionAppender:
         self._buffers, self._dictionaries, self._old, self._new = buffers, dictionaries, old, new
         self._log_columns = list_log_columns(new.view)
         self._indexes = {column: self._log_columns.index(column) for column in columns}
-        self._max_row_count = min(MAX_TERM_SHARE * new.fact.row_count, _MAX_TERM_ROW_COUNT)
+        cell_limit = min(max(new.fact.row_count // _ROWS_PER_CELL, _MIN_CELL_LIMIT), _MAX_CELL_LIMIT)
+        self._max_row_count = min(MAX_TERM_SHARE * new.fact.row_count, cell_limit / (len(columns) + 2))
 
     def append_terms(self, rows: LoggedRows, changes: FactChanges) -> LoggedRows | None:
         """Return None if the log covers no result before this version."""
-        if changes.row_count > 2 * self._max_row_count:
+        if changes.row_count > min(2 * MAX_TERM_SHARE * self._new.fact.row_count, _MAX_CELL_LIMIT // 4):
             return None
         streams, old, new = list(rows.streams), self._old.dimensions, self._new.dimensions
         parts = [self._bind_rows(self._read_fact_rows(item), old, True) for item in changes.removed]

@@ -36,6 +36,7 @@ from crossfeed.serving.wire.connections import KEY_LENGTH
 from crossfeed.serving.wire.server import SessionServer
 
 _REPORT_INTERVAL, _RELEASE_INTERVAL = 0.25, 10.0
+_IDLE_SECONDS = 0.25
 _REPORTS_PER_USAGE, _RESTART_CHECK_INTERVAL = 8, 5.0
 
 
@@ -80,7 +81,10 @@ class _Reader:
         )
         self._call_ids = itertools.count()
         self._calls: dict[int, Future[Any]] = {}
-        self._update_count = -1
+        self._loop = asyncio.get_running_loop()
+        self._update_count = self._received_count = -1
+        self._awaited_count = 0
+        self._deferred_update, self._read_at = Update({}, {}), 0.0
         self._update_applied = threading.Condition()
         self._database = QueryDatabase(
             settings.gateway,
@@ -169,6 +173,8 @@ class _Reader:
         last_problem = None
         for number in itertools.count():
             self._state.own[ReaderField.HEARTBEAT_AT] = time.monotonic()
+            if number % _REPORTS_PER_USAGE == 0:
+                self._apply_updates()
             usages = {} if number % _REPORTS_PER_USAGE else self._subscriber.take_usages()
             problem = self._sessions.find_problem() if self._sessions else None
             if (keys := self._subscriber.take_released_keys()) or usages or problem != last_problem:
@@ -177,8 +183,11 @@ class _Reader:
 
     def _wait_for_updates(self) -> None:
         """Return once this process has every update from which another reader may have answered."""
+        self._read_at = time.monotonic()
         if (update_count := self._state.values[NodeField.UPDATE_COUNT]) > self._update_count:
             with self._update_applied:
+                self._awaited_count = max(self._awaited_count, int(update_count))
+                self._loop.call_soon_threadsafe(self._apply_updates)
                 self._update_applied.wait_for(lambda: self._update_count >= update_count)
 
     def _call_writer(self, key: int, function: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
@@ -193,13 +202,18 @@ class _Reader:
     def _handle_message(self, message: Any) -> Awaitable[Any] | None:
         match message:
             case messages.Publish(update_count, update):
-                self._apply_roots(self._subscriber.apply_update(update))
-                with self._update_applied:
-                    self._update_count = update_count
-                    self._update_applied.notify_all()
+                self._deferred_update.add_later_update(update)
+                self._received_count = update_count
+                is_read = (
+                    self._update_count < self._awaited_count
+                    or time.monotonic() < self._read_at + _IDLE_SECONDS
+                )
+                if is_read or any(isinstance(name, Root) for name in update.roots):
+                    self._apply_updates()
             case messages.CallResult(call_id, Failure() as failure):
                 self._calls.pop(call_id).set_exception(failure.build_error())
             case messages.CallResult(call_id, Update() as update):
+                self._apply_updates()
                 self._calls.pop(call_id).set_result(self._subscriber.load_value(update))
             case messages.CancelStatement(key) if self._sessions:
                 self._sessions.cancel_statement(key)
@@ -210,6 +224,15 @@ class _Reader:
             case messages.ExecuteFragment():
                 return self._execute_fragment(message)
         return None
+
+    def _apply_updates(self) -> None:
+        """An idle reader calls this only now and then, and so never decodes most versions."""
+        update, self._deferred_update = self._deferred_update, Update({}, {})
+        if self._update_count < self._received_count:
+            self._apply_roots(self._subscriber.apply_update(update))
+            with self._update_applied:
+                self._update_count = self._received_count
+                self._update_applied.notify_all()
 
     def _apply_roots(self, roots: dict[Any, Any]) -> None:
         self._database.replace_views({name: state for name, state in roots.items() if isinstance(name, str)})
@@ -226,5 +249,7 @@ class _Reader:
         async def send_rows(rows: FragmentRows) -> None:
             await self._channel.request(messages.SendRows(message.fragment_id, rows))
 
+        self._read_at = time.monotonic()
+        self._apply_updates()
         version = self._subscriber.load_value(message.version)
         return self._fragments.run_fragment(message.request, version, send_rows)

@@ -10,7 +10,7 @@ slots. A version's arrays are never changed: the writer replaces those in which 
 """
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import dataclass, replace
 
 import numba
@@ -80,12 +80,16 @@ class _CodedColumn:
 
 
 class DimensionTable:
-    """For one thread at a time. A row's *number* is the code of its hidden key."""
+    """For one thread at a time. A row's *number* is the code of its hidden key.
 
-    def __init__(self, dimension: Dimension) -> None:
+    The join columns in `unread_names` are stored as NULL, so that a new row changes no array for them.
+    """
+
+    def __init__(self, dimension: Dimension, unread_names: Container[str] = ()) -> None:
         columns = dimension.relation.columns
         arrow_types = [get_arrow_type(column.type) for column in columns]
         self._join_indexes = [[item.name for item in columns].index(n) for n in dimension.dimension_columns]
+        self._unread_indexes = [index for index in self._join_indexes if columns[index].name in unread_names]
         self.slots = Dictionary([normalize_key(pa.nulls(0, arrow_types[i])).type for i in self._join_indexes])
         self._has_integer_key = [array.type for array in self.slots.arrays] == [pa.int64()]
         self._has_dense_slots = self._has_integer_key
@@ -141,9 +145,10 @@ class DimensionTable:
         self._row_slots = grow_array(self._row_slots, len(self._row_numbers), NULL_WORD)
         slots = self.assign_slots([arrays[index] for index in self._join_indexes])
         self._is_live[rows], self._row_slots[rows] = True, slots
-        for column, array in zip(self._columns, arrays, strict=True):
+        for index, (column, array) in enumerate(zip(self._columns, arrays, strict=True)):
             column.codes = grow_array(column.codes, len(self._row_numbers), NULL_WORD)
-            column.codes[rows] = column.dictionary.encode_rows([array])
+            if index not in self._unread_indexes:
+                column.codes[rows] = column.dictionary.encode_rows([array])
         self.row_count += len(rows)
         self._fill_slots(np.concatenate([self._further_rows, rows[slots != NULL_WORD]]))
 

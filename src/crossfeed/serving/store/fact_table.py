@@ -13,14 +13,14 @@ import weakref
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, is_variable_width
-from crossfeed.model.concurrency import map_in_threads
+from crossfeed.model.concurrency import count_cores, map_in_threads
 from crossfeed.model.errors import DataError
 from crossfeed.serving.store.buffers import BufferGroup
 from crossfeed.serving.store.delete_bitmaps import DeleteBitmaps, DeletedRows
@@ -56,6 +56,9 @@ _MIN_BACKGROUND_ROW_COUNT, _MIN_BULK_ROW_COUNT = 2_000_000, 1_000_000
 _INDEX_GROWTH_LOAD = 0.95
 """The share of its capacity at which a large index gets a successor."""
 _LONG_HOLD_VERSION_COUNT = 200
+_MERGED_ROWS_PER_CHANGE = 3
+"""Steady changes need 2.5. With more, a node that is behind spends its time on merges, and falls further."""
+_MIN_THREADED_MERGE_ROW_COUNT, _MAX_MERGE_THREAD_COUNT = 2**17, 4
 
 _ColumnParts = Sequence[ColumnValues]
 """Consecutive parts of one column, in one form."""
@@ -214,7 +217,7 @@ class FactTable:
     def merge_segments(self) -> None:
         """Do the merges that are due, up to an amount that follows the changes since the last call."""
         self._choose_sort_index()
-        row_budget, self._changed_count = 1 + 8 * self._changed_count, 0
+        row_budget, self._changed_count = 1 + _MERGED_ROWS_PER_CHANGE * self._changed_count, 0
         oldest = self._versions[0]() if len(self._versions) >= _LONG_HOLD_VERSION_COUNT else None
         held = set(oldest.segments if oldest else ())
         while row_budget > 0 and (
@@ -301,7 +304,9 @@ class FactTable:
             if self.row_count <= build.future.result().capacity:
                 self.key_index = build.finish_index(self._segments.values(), self._bitmaps.current)
 
-    def _build_rows(self, columns: Sequence[_ColumnParts], rows: Indexes) -> Iterator[_BuiltRows]:
+    def _build_rows(
+        self, columns: Sequence[_ColumnParts], rows: Indexes, thread_count: int = 0
+    ) -> Iterator[_BuiltRows]:
         """Sort the ascending `rows` of `columns`, and encode them."""
         if self._sort_index is not None and isinstance(columns[self._sort_index][0], np.ndarray):
             words = _gather_values(columns[self._sort_index], rows)
@@ -309,7 +314,11 @@ class FactTable:
                 rows = rows.take(np.argsort(words))
         for part in _split_rows(columns, rows):
             keys = [_gather_values(columns[index], part) for index in self._key_indexes]
-            values = [_gather_values(item, part) for item in columns[: -len(keys)]]
+            values = list(
+                map_in_threads(
+                    partial(_gather_values, rows=part), columns[: -len(keys)], thread_count, len(columns)
+                )
+            )
             chunks = build_chunks(self._buffers, values, keys)
             yield _BuiltRows(chunks, part, hash_row_keys(keys))
 
@@ -331,14 +340,19 @@ class FactTable:
 
     def _rewrite_segments(self, segments: Sequence[ColumnSegment]) -> None:
         """Dead rows are read too, so that one gather both drops them and sorts the others."""
-        encodings, columns = self._get_encodings(), []
-        for index in range(self._key_indexes.stop):
+
+        def read_column(index: int) -> _ColumnParts:
             parts = [segment.chunks[index].read_values() for segment in segments]
             has_words = all(isinstance(part, np.ndarray) for part in parts)
-            columns.append(parts if has_words else list(map(encodings[index].decode_values, parts)))
+            return parts if has_words else list(map(encodings[index].decode_values, parts))
+
+        encodings, indexes = self._get_encodings(), range(self._key_indexes.stop)
+        is_large = sum(item.row_count for item in segments) >= _MIN_THREADED_MERGE_ROW_COUNT
+        thread_count = min(count_cores(), _MAX_MERGE_THREAD_COUNT) * is_large
+        columns = list(map_in_threads(read_column, indexes, thread_count, len(indexes)))
         addresses = np.concatenate([item.first_address + np.arange(item.row_count) for item in segments])
         is_live = np.concatenate(list(map(self._bitmaps.current.get_live_mask, segments)))
-        for built in self._build_rows(columns, np.flatnonzero(is_live)):
+        for built in self._build_rows(columns, np.flatnonzero(is_live), thread_count):
             new_addresses = self._add_segment(built)
             if self.key_index:
                 self.key_index.move_rows(built.hashes, addresses.take(built.rows), new_addresses)

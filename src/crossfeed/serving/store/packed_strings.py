@@ -7,7 +7,14 @@ import numba
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, build_array, get_offsets_and_data, get_validity, view_buffer
+from crossfeed.columnar.arrays import (
+    Indexes,
+    Mask,
+    build_array,
+    get_offsets_and_data,
+    get_validity,
+    view_buffer,
+)
 from crossfeed.columnar.intrinsics import get_address, prefetch_line
 
 _memmove = numba.types.ExternalFunction("memmove", numba.int64(numba.int64, numba.int64, numba.int64))
@@ -43,6 +50,16 @@ def gather_strings(arrays: Sequence[pa.Array], rows: Indexes) -> pa.Array:
     has_nulls = any(array.null_count for array in arrays)
     validity = np.concatenate(list(map(get_validity, arrays))).take(rows) if has_nulls else None
     return build_array(arrays[0].type, [offsets, data], validity)
+
+
+def find_null_rows(packed: pa.Array) -> Mask:
+    """Return which rows of a result of `pack_strings` are NULL."""
+    if not pa.types.is_struct(packed.type):
+        return ~get_validity(packed)
+    positions = packed.field("position").to_numpy()
+    is_null = np.ones(positions[-1], np.bool_)
+    is_null[positions[:-1]] = False
+    return is_null
 
 
 def pack_strings(array: pa.Array) -> pa.Array:

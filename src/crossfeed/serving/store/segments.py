@@ -18,11 +18,11 @@ from typing import Any, TypeAlias
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, build_array, get_validity
+from crossfeed.columnar.arrays import Indexes, build_array
 from crossfeed.model.errors import LocalDiskError
 from crossfeed.serving.store.buffers import Buffer, BufferGroup
 from crossfeed.serving.store.hash_table import hash_keys
-from crossfeed.serving.store.packed_strings import pack_strings, unpack_strings
+from crossfeed.serving.store.packed_strings import find_null_rows, pack_strings, unpack_strings
 from crossfeed.serving.store.packed_words import (
     ALL_WIDTHS,
     SCANNED_WIDTHS,
@@ -111,8 +111,10 @@ class ColumnChunk(SharedObject):
     def _build_null_flags(self) -> "WordChunk":
         with _get_build_lock(self):
             if self._null_flags is None:
-                values = self.read_values()
-                is_null = values == NULL_WORD if isinstance(values, np.ndarray) else ~get_validity(values)
+                if isinstance(self, WordChunk):
+                    is_null = self.read_values() == NULL_WORD
+                else:
+                    is_null = find_null_rows(self.buffer.load_array()[0])
                 flags = build_chunk(self.buffer.group, is_null.astype(np.int64))
                 assert isinstance(flags, WordChunk)
                 self._null_flags = flags

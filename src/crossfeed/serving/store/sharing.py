@@ -66,6 +66,11 @@ class Update(NamedTuple):
     definitions: dict[int, _Definition]
     roots: dict[Hashable, bytes | None]
 
+    def add_later_update(self, update: "Update") -> None:
+        """Applying the result decodes only what the later roots refer to."""
+        self.definitions.update(update.definitions)
+        self.roots.update(update.roots)
+
 
 @dataclass(slots=True)
 class _Entry:
@@ -247,11 +252,13 @@ class Subscriber:
 
     def apply_update(self, update: Update) -> dict[Hashable, Any]:
         """Return the roots that have changed."""
+        old_children = []  # A root of merged updates may refer to what another object has dropped.
         for key in [key for key in update.definitions if key in self._replicas]:
             replica, definition = self._replicas[key], update.definitions[key]
             assert isinstance(definition, bytes)
             changed, children = self._decode_value(definition, update)
             vars(replica()).update(vars(changed))
+            old_children.append(replica.children)
             replica.children = children
         decoded = {
             name: self._decode_value(data, update) if data else (None, [])
@@ -261,6 +268,7 @@ class Subscriber:
             self._root_children[name] = children
             if value is None:
                 del self._root_children[name]
+        self._released_keys += [key for key in update.definitions if key not in self._replicas]
         return {name: value for name, (value, _) in decoded.items()}
 
     def load_value(self, update: Update) -> Any:

@@ -65,7 +65,10 @@ class StoredTable:
     def __init__(self, pool: BufferPool, view: StoredView) -> None:
         self._view = view
         self.buffers = BufferGroup(pool)
-        self.dimensions = [DimensionTable(dimension) for dimension in view.dimensions]
+        self.dimensions = [
+            DimensionTable(item, _list_unread_names(view, index))
+            for index, item in enumerate(view.dimensions, 1)
+        ]
         arrow_types = [get_arrow_type(column.type) for column in view.fact.columns]
         arrow_types += [pa.int64()] * len(view.dimensions)
         self.fact = FactTable(self.buffers, arrow_types, view.fact.key_count)
@@ -115,6 +118,9 @@ class StoredTable:
 
     def freeze_version(self, view: StoredView | None = None) -> TableVersion:
         """`view` is the table's own by default. It may differ in the labels of enums."""
+        if view and view != self._view:
+            indexes = range(1, len(view.relations))
+            assert all(_list_unread_names(view, i) >= _list_unread_names(self._view, i) for i in indexes)
         dimensions = tuple(dimension.freeze_version() for dimension in self.dimensions)
         self._sequence += 1
         version = TableVersion(
@@ -151,6 +157,13 @@ class StoredTable:
                 for slots in self.fact.read_live_words(index):
                     is_referenced[slots[slots != NULL_WORD]] = True
                 self.fact.map_words(index, np.append(NULL_WORD, table.retain_slots(is_referenced)))
+
+
+def _list_unread_names(view: StoredView, input_index: int) -> set[str]:
+    """Return the columns of an input that no expression reads. Without outputs, scans name the columns."""
+    expressions = (*(output.expression for output in view.outputs), *view.filters)
+    names = {item.name for item in view.relations[input_index].columns if view.outputs}
+    return names - {item.name for e in expressions for item in e.arguments if item.input_index == input_index}
 
 
 def _get_keys(rows: pa.Table) -> list[pa.Array]:

@@ -14,7 +14,7 @@ from crossfeed.columnar.arrays import Indexes
 from crossfeed.serving.store.shared_memory import MemoryRange, allocate_shared
 
 _MIN_RECYCLED_BYTES = 1 << 18
-_MAX_COPY_COUNT = 16
+_MAX_COPY_COUNT = 64  # A query node keeps the versions of 10 s.
 _COPIED_ELEMENTS_PER_CHANGE = 32  # With more changes, a sequential copy is faster than replaying them.
 
 
