@@ -1,13 +1,15 @@
-"""How long a gateway takes to load a large view from its layers, and to restart from its checkpoint.
+"""How long a gateway takes to load a large view from its layers, to restart, and to start with an empty disk.
 
 python -m benchmarks.restart --rows 500000000
 
 The layers are generated, so only the gateway runs. It is killed once it has saved its rows, their files are
-dropped from the page cache, and 90 s of versions are committed. Totals are compared with the generated ones.
+dropped from the page cache, and 90 s of versions are committed. For the last start, only its copy in the
+bucket is left. Totals are compared with the generated ones.
 """
 
 import os
 import secrets
+import shutil
 import sys
 import tempfile
 import time
@@ -32,11 +34,12 @@ from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import CATALOG_KEY, Catalog, ViewDefinition, ViewRecord, get_view_key
 from crossfeed.testbed.pipeline import Pipeline
+from crossfeed.testbed.servers.etcd import EtcdCluster
 from crossfeed.testbed.servers.process import GuardedProcess
 
 RANGE_COUNT, BATCH_ROW_COUNT, VERSION_COUNT, CHANGES_PER_VERSION = 8, 125_000, 360, 3125
 CONFIG = """
-storage.url = "data"
+storage = { url = "data", local_directory = "local" }
 sources.unused = { type = "delta", urls = ["unused"] }
 views.freight.sql = "FROM unused.orders"
 [gateway]
@@ -133,20 +136,27 @@ class GeneratedView:
 
 
 def main(rows: int = 50_000_000, ordered: bool = True, cores: int = 8, resident: str = "20GB"):
-    with tempfile.TemporaryDirectory() as directory_name:
-        settings = f'threads = {cores}\nmax_resident_bytes = "{resident}"'
+    with tempfile.TemporaryDirectory() as directory_name, EtcdCluster(Path(directory_name) / "etcd") as etcd:
+        settings = f'threads = {cores}\nmax_resident_bytes = "{resident}"\n[metadata]\nurls = {etcd.urls}\n'
+        settings += f'[cluster]\nsecret = "{secrets.token_hex()}"'
         view = GeneratedView(directory := Path(directory_name), rows, ordered, settings)
         changed_ids = np.random.permutation(np.arange(0, rows, rows // (VERSION_COUNT * CHANGES_PER_VERSION)))
         id_batches = np.array_split(changed_ids, VERSION_COUNT)
-        for title in ("Load", "Restart"):
+        for title in ("Load", "Restart", "Empty disk"):
             layers, new_totals = zip(*map(view.write_version, id_batches), strict=True)
             view.commit_layers(layers)
             with run_gateway(view.client, cores) as process:
                 measure_start(title, view.client, process, (rows, view.unchanged_total + sum(new_totals)))
-                while not (descriptions := list(directory.glob("data/cache/*/checkpoints-*/*/checkpoint-*"))):
+                while not list(directory.glob("data/**/serving/*/*/description-*")):
                     time.sleep(1)
                 print(f"{title}: {process.memory_info().rss / 1e9:.1f} GB afterwards")
-            map_concurrently(drop_cached_pages, list(descriptions[0].parent.iterdir()))
+            if title == "Restart":
+                shutil.rmtree(directory / "local" / "cache")
+            paths = [
+                *directory.glob("local/cache/*/checkpoints-*/*/*"),
+                *directory.glob("data/**/serving/*/*/*"),
+            ]
+            map_concurrently(drop_cached_pages, paths)
 
 
 if __name__ == "__main__":

@@ -149,10 +149,11 @@ class Channel:
                 if task := self._tasks.get(request_id):
                     task.cancel()
             case _Request(request_id, request):
-                self._tasks[request_id] = task = asyncio.create_task(
-                    self._send_reply(request_id, self._handler(request))
-                )
+                result = self._handler(request)
+                self._tasks[request_id] = task = asyncio.create_task(self._send_reply(request_id, result))
                 task.add_done_callback(lambda _: self._tasks.pop(request_id))
+                if asyncio.iscoroutine(result):  # The task may be canceled before it has started.
+                    task.add_done_callback(lambda _: result.close())
             case _:
                 self._handler(message)
 
