@@ -1,5 +1,7 @@
 # Closing the kernel's gaps
 
+> Superseded in part by [What query nodes send](gathering.md).
+
 ## Problem
 
 `benchmarks/query_mixes.py` on 20M rows showed which queries left the kernel. A stream costs 70 to 300 ns a row, against 2 to 8.

@@ -1,5 +1,7 @@
 # Distinct counts, quantiles and very many groups
 
+> Superseded in part by [The first groups of very many](top-groups.md) and [What query nodes send](gathering.md).
+
 ## Problem
 
 Sums scaled to a shard of 500M rows, but a quarter of the fair mix did not.

@@ -68,9 +68,16 @@ def compute_groups(
         arrays = [*split_combined(states.numbers, operands), *(read_result() for read_result in readers)]
         return filter_groups(pa.table(arrays, [get_data_name(index) for index in range(len(arrays))]))
 
-    keeps_values = any(item.function not in ("count", "sum", "min", "max") for item in aggregates)
-    group_count = min(combine_operands(key_operands).maximum, plan.max_group_count)
-    state_count = plan.max_row_count if keeps_values else group_count
+    def count_kept_values(aggregate: Aggregate) -> int:
+        """A bitmap counts by its bytes. A small one is replaced by sorting only for few rows."""
+        if aggregate.function != "count_distinct" or not aggregate.argument:
+            return plan.max_row_count
+        return (group.maximum + 1) * plan.compiler.compile_value(aggregate.argument).domain_size // 8
+
+    group = combine_operands(key_operands)
+    value_keepers = [item for item in aggregates if item.function not in ("count", "sum", "min", "max")]
+    keeps_values = bool(value_keepers)
+    state_count = min(group.maximum, plan.max_group_count) + sum(map(count_kept_values, value_keepers))
     with (
         plan.reserve_memory() if min(state_count, plan.max_row_count) > _LARGE_STATE_COUNT else nullcontext()
     ):
