@@ -16,7 +16,7 @@ import secrets
 import ssl
 import zlib
 from base64 import b64decode, b64encode
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from crossfeed.model.errors import TransientError
@@ -91,6 +91,15 @@ class EtcdMetadataStore(MetadataStore):
         items, revision, key_count = self._read_pages(self._get_full_key(prefix), options)
         self._record_store_revision(previous_revision, int(revision))
         return self._decode_items(items, revision), key_count
+
+    def stream_changes(self, key: str) -> Iterator[Entry | None]:
+        body = {"create_request": {"key": _encode(self._get_full_key(key))}}
+        for response in self._client.stream_responses("watch", body):
+            if response.get("canceled"):
+                return
+            for event in response.get("events", []):
+                items = [] if event.get("type") == "DELETE" else [event["kv"]]
+                yield self._decode_items(items, event["kv"]["mod_revision"]).get(key)
 
     def commit_transaction(
         self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]

@@ -1,9 +1,11 @@
 """Requests to etcd's JSON gateway: failover between members, TLS, authentication and the types of errors."""
 
+import json
 import random
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import urllib3
@@ -14,6 +16,7 @@ from crossfeed.storage.metadata_store import MetadataRefusedError
 
 _TIMEOUT = urllib3.Timeout(connect=1.0, read=1.5)
 _AUTHENTICATION_TIMEOUT = urllib3.Timeout(connect=1.0, read=10.0)  # etcd checks the password with bcrypt.
+_STREAM_TIMEOUT = urllib3.Timeout(connect=1.0, read=10.0)
 _SLOW_RESPONSE_SECONDS = 0.15
 _INVALID_ARGUMENT, _PERMISSION_DENIED, _UNAUTHENTICATED = 3, 7, 16
 _ACCESS_HINT = "Check the credentials in [metadata], and that the user may read and write metadata.prefix."
@@ -99,6 +102,15 @@ class EtcdClient:
                 cause = str(error)
             self._endpoint_index = (index + 1) % len(self._endpoints)
         raise TransientError(f"etcd at {self._endpoints[index]} is unavailable: {cause}")
+
+    def stream_responses(self, path: str, body: dict[str, Any]) -> Iterator[dict[str, Any]]:
+        """Yield the results of a streaming call, until it fails or has long been silent."""
+        url = f"{self._endpoints[self._endpoint_index]}/v3/{path}"
+        options: dict[str, Any] = {"headers": self._headers, "timeout": _STREAM_TIMEOUT}
+        with suppress(urllib3.exceptions.HTTPError, OSError, ValueError, KeyError):
+            with self._pool.request("POST", url, json=body, preload_content=False, **options) as response:
+                for line in response:
+                    yield json.loads(line)["result"]
 
     def _send_authenticated(self, endpoint: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
         try:

@@ -70,6 +70,10 @@ class MetadataStore(ABC):
         """Read all keys that start with `prefix`, atomically."""
         return self.get_changes(prefix, ABSENT)[0]
 
+    def stream_changes(self, key: str) -> Iterator[Entry | None]:
+        """Yield later values of `key`, where None is a deletion. It may end at any time, or at once."""
+        return iter(())
+
     def get_decoded_prefix(
         self, prefix: str, decode_value: Callable[[str, bytes], ValueT]
     ) -> Mapping[str, DecodedEntry[ValueT]]:

@@ -91,8 +91,11 @@ class OwnedRecord(Generic[ValueT]):
             raise FencedError(f"another process has taken over {self._key}")
         self.value, self.revision = value, revision
 
-    def repeat_write(self, value: ValueT) -> None:
-        """Like `write`, after another process has been asked for the same write, with an unknown outcome."""
+    def finish_relayed_write(self, value: ValueT, revision: int | None) -> None:
+        """Like `write`, after another process was asked for it. `revision` is the result, if that is known."""
+        if revision:
+            self.value, self.revision = value, revision
+            return
         try:
             self.write(value)
         except FencedError:

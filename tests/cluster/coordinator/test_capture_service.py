@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from crossfeed.cluster.capture.retention import assign_next_writer
 from crossfeed.cluster.coordinator.nodes.capture_service import CaptureService, SilenceDetector
 from crossfeed.cluster.coordinator.nodes.membership import Membership
-from crossfeed.cluster.transport.messages import BatchRegistered, CaptureReport, RegisterBatch
-from crossfeed.cluster.transport.record_relay import request_registration
+from crossfeed.cluster.transport.messages import RecordStored, CaptureReport, RegisterBatch
+from crossfeed.cluster.transport.record_relay import request_swap
 from crossfeed.model.errors import FencedError, TransientError
 from crossfeed.storage.metadata_store import MAX_TRANSACTION_KEY_COUNT, SqliteMetadataStore
 from crossfeed.storage.owned_record import OwnedRecord, read_record
@@ -94,12 +94,12 @@ def test_batches_of_many_shards_share_transactions(metadata):
 def test_deposed_capture_registers_nothing_and_blocks_no_other_shard(metadata):
     deposed, other, coordinator = Capture(metadata), Capture(metadata, 1), Coordinator(metadata)
     successor, requests = Capture(metadata), [deposed.build_request(), other.build_request()]
-    assert coordinator.handle_messages(*requests) == [BatchRegistered(None)] * 2
+    assert coordinator.handle_messages(*requests) == [RecordStored(None)] * 2
     assert coordinator.get_sequences() == {}
     with pytest.raises(FencedError):
-        deposed.record.repeat_write(requests[0].report.record)
+        deposed.record.finish_relayed_write(requests[0].report.record, None)
     assert read_stored(metadata, successor) == successor.record.value
-    other.record.repeat_write(requests[1].report.record)
+    other.record.finish_relayed_write(requests[1].report.record, None)
     assert read_stored(metadata, other).log.next_sequence == 1
 
 
@@ -114,7 +114,7 @@ def test_batch_is_registered_once_after_a_lost_message_and_a_failover(metadata, 
     successor = Coordinator(metadata)
     [reply] = successor.handle_messages(request)
     assert (reply.revision is not None) == (lost_message == "request")
-    capture.record.repeat_write(request.report.record)
+    capture.record.finish_relayed_write(request.report.record, None)
     assert capture.record.revision == metadata.get(capture.shard_id.key).revision
     assert successor.handle_messages(capture.build_request())[0].revision
     assert read_stored(metadata, capture).log.next_sequence == 2
@@ -125,15 +125,15 @@ def test_capture_is_fenced_by_a_takeover_that_follows_its_lost_reply(metadata):
     Coordinator(metadata).handle_messages(request := capture.build_request())
     assert Capture(metadata).record.value.log.next_sequence == 1
     with pytest.raises(FencedError):
-        capture.record.repeat_write(request.report.record)
+        capture.record.finish_relayed_write(request.report.record, None)
 
 
 def test_request_that_a_paused_coordinator_handles_late_has_no_effect(metadata):
     capture = Capture(metadata)
     late_request = capture.build_request()
-    capture.record.repeat_write(late_request.report.record)
+    capture.record.finish_relayed_write(late_request.report.record, None)
     capture.record.write(capture.build_request().report.record)
-    assert Coordinator(metadata).handle_messages(late_request) == [BatchRegistered(None)]
+    assert Coordinator(metadata).handle_messages(late_request) == [RecordStored(None)]
     assert read_stored(metadata, capture).log.next_sequence == 2
 
 
@@ -146,11 +146,10 @@ def test_report_that_was_sent_during_a_registration_does_not_replace_its_record(
 
 @pytest.mark.parametrize(("retry_seconds", "expected_revision"), [(0, None), (3600, 7)])
 def test_capture_of_one_of_many_shards_waits_for_the_next_coordinator(
-    metadata, retry_seconds, expected_revision
+    retry_seconds, expected_revision
 ):
-    send_request = MagicMock(side_effect=[TransientError("no connection"), BatchRegistered(7)])
-    report = Capture(metadata).build_report()
-    assert request_registration(send_request, report, retry_seconds) == expected_revision
+    send_request = MagicMock(side_effect=[TransientError("no connection"), RecordStored(7)])
+    assert request_swap(send_request, retry_seconds) == expected_revision
 
 
 @pytest.mark.parametrize(

@@ -405,11 +405,10 @@ class ActiveCapture:
             report = self._build_report(self._record.revision, record, dict(session.unreported_segments))
             self._is_reported = True
         if revision := self._coordinator.register_batch(report):
-            self._record.value, self._record.revision = record, revision
             session.unreported_segments = {}
         else:
             self._is_reported = False
-            self._record.repeat_write(record)
+        self._record.finish_relayed_write(record, revision)
 
     def _send_report(self, error: str | None, is_blocked: bool = False) -> None:
         with self._report_lock:
@@ -468,7 +467,8 @@ class ActiveCapture:
         while not self._has_stopped.wait(_CATALOG_POLL_INTERVAL * scale):
             try:
                 self._views = self._view_follower.refresh_views()
-                if time.monotonic() - polled_at >= _LOCATION_REQUEST_POLL_INTERVAL * scale:
+                is_poll_due = time.monotonic() - polled_at >= _LOCATION_REQUEST_POLL_INTERVAL * scale
+                if is_poll_due and self._view_follower.may_be_awaited:
                     other_records = read_other_records(self._source, storage.metadata)
                     self._requested_locations = find_requested_locations(self._source, other_records)
                     polled_at = time.monotonic()

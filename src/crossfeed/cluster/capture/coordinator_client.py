@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import deque
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -11,16 +12,18 @@ from msgspec.structs import replace
 from crossfeed.cluster.runtime.node import CoordinatorLink, Node
 from crossfeed.cluster.transport.connection import Handler
 from crossfeed.cluster.transport.messages import (
-    BatchRegistered,
+    RecordStored,
     CaptureHeartbeat,
     CaptureReport,
     Done,
     Message,
     ReadViews,
+    RegisterBatch,
+    RenewLease,
     ViewsRead,
     WaitForCaptureLoss,
 )
-from crossfeed.cluster.transport.record_relay import request_registration
+from crossfeed.cluster.transport.record_relay import request_swap
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.records import LeaseRecord, ShardId
 from crossfeed.storage.segments import Segment
@@ -54,14 +57,14 @@ class CoordinatorClient:
     def register_batch(self, report: CaptureReport) -> int | None:
         """Return the revision with which the coordinator has stored and adopted `report`, or None."""
         retry_seconds = _DIRECT_WRITE_INTERVAL * (self._config.polling_scale - 1)
-        revision = request_registration(
-            lambda request, timeout: self._send_request(request, BatchRegistered, timeout),
-            report,
-            retry_seconds,
-        )
+        revision = request_swap(partial(self._send_request, RegisterBatch(report), RecordStored), retry_seconds)
         if revision:
             self._remember_report(replace(report, revision=revision))
         return revision
+
+    def renew_lease(self, revision: int, lease: LeaseRecord) -> int | None:
+        request = RenewLease(self._shard_id, revision, lease)
+        return request_swap(partial(self._send_request, request, RecordStored), retry_seconds=0)
 
     def request_views(self, request: ReadViews) -> ViewsRead:
         return self._send_request(request, ViewsRead)

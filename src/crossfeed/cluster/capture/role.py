@@ -13,7 +13,7 @@ from crossfeed.cluster.capture.lookups import LookupService
 from crossfeed.cluster.capture.url_files import UrlFiles
 from crossfeed.cluster.configuration.reload import ConfigWatcher
 from crossfeed.cluster.runtime.health import measure_source_delay
-from crossfeed.cluster.runtime.lease import HANDOVER_DELAY, Lease
+from crossfeed.cluster.runtime.lease import HANDOVER_DELAY, Lease, get_capture_lease_key
 from crossfeed.cluster.runtime.node import Node
 from crossfeed.cluster.transport.connection import Connection
 from crossfeed.cluster.transport.messages import Message, ReadHead
@@ -92,12 +92,13 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
             losses = asyncio.run_coroutine_threadsafe(coordinator.wait_for_losses(), loop)
             lease = Lease(
                 node.storage.metadata,
-                f"leases/{shard_id.key}",
+                get_capture_lease_key(shard_id),
                 time_scale=node.config.polling_scale,
                 store=node.storage.objects,
                 measure_delay=measure_delay,
                 has_exited=coordinator.is_holder_lost,
                 check_pipeline=PipelineGuard(node.storage).check_pipeline,
+                relay_renewal=coordinator.renew_lease if node.config.polling_scale > 1 else None,
             )
             losses.cancel()
             heartbeats = asyncio.run_coroutine_threadsafe(coordinator.send_heartbeats(), loop)

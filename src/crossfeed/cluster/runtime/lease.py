@@ -17,7 +17,7 @@ import secrets
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -26,10 +26,11 @@ from crossfeed.cluster.runtime.backoff import Backoff
 from crossfeed.cluster.runtime.health import MIN_SLOW_DELAY, is_much_slower
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, FencedError, TransientError
+from crossfeed.storage.key_watch import KeyWatch
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.owned_record import OwnedRecord, read_record
-from crossfeed.storage.records import LeaseRecord, StandbyRecord
+from crossfeed.storage.records import LeaseRecord, ShardId, StandbyRecord
 
 LEASE_PREFIX = "leases/"
 COORDINATOR_LEASE_KEY = "leases/coordinator"
@@ -103,6 +104,10 @@ def _get_standby_key(lease_key: str) -> str:
     return f"{lease_key}-standby"
 
 
+def get_capture_lease_key(shard_id: ShardId) -> str:
+    return f"{LEASE_PREFIX}{shard_id.key}"
+
+
 def get_lease_duration(time_scale: float) -> float:
     return min(LEASE_DURATION * time_scale, _MAX_LEASE_DURATION)
 
@@ -117,7 +122,8 @@ class Lease:
 
     `time_scale` multiplies `LEASE_DURATION` and the intervals between requests. `store` enables offers, and
     together with `measure_delay` moves for slowness. `has_exited` is asked about the current holder.
-    The lease is not taken while `check_pipeline` raises `TransientError`.
+    The lease is not taken while `check_pipeline` raises `TransientError`. `relay_renewal` asks another
+    process to replace a revision of the lease, and returns the new one if it is known.
     """
 
     def __init__(
@@ -130,6 +136,7 @@ class Lease:
         measure_delay: Callable[[], float] | None = None,
         has_exited: Callable[[LeaseRecord], bool] = lambda holder: False,
         check_pipeline: Callable[[], None] = lambda: None,
+        relay_renewal: Callable[[int, LeaseRecord], int | None] | None = None,
     ) -> None:
         self._metadata = metadata
         self._key = key
@@ -138,11 +145,14 @@ class Lease:
         self._store = store
         self._measure_delay = measure_delay
         self._check_pipeline = check_pipeline
+        self._relay_renewal = relay_renewal
         self._is_offered = False
         self._slow_delays: tuple[float, ...] = ()
         self._renewal_seconds = 0.0
         self._is_behind = False
-        self._record = self._wait_for_lease(address, has_exited)
+        self._renewal_interval = min(_RENEWAL_INTERVAL * time_scale, _MAX_RENEWAL_INTERVAL)
+        with closing(KeyWatch(metadata, key, 1.5 * self._renewal_interval)) as watch:
+            self._record = self._wait_for_lease(watch, address, has_exited)
         self._acquired_at = self._renewed_at = time.monotonic()
         self._move_count = self._record.value.move_count
         self.epoch = self._record.value.epoch
@@ -180,13 +190,13 @@ class Lease:
         self._has_ended.set()
 
     def _wait_for_lease(
-        self, address: Address | None, has_exited: Callable[[LeaseRecord], bool]
+        self, watch: KeyWatch, address: Address | None, has_exited: Callable[[LeaseRecord], bool]
     ) -> OwnedRecord[LeaseRecord]:
         seen_revision, seen_at, announced_epoch, accepts_offer = ABSENT, 0.0, 0, False
         comparison, warnings = _DelayComparison(self._measure_delay), Backoff(*_WARNING_INTERVALS)
         while True:
             try:
-                entry = self._metadata.get(self._key)
+                entry = watch.get_entry()
                 if entry and entry.revision != seen_revision:
                     seen_revision, seen_at = entry.revision, time.monotonic()
                 held = msgspec.msgpack.decode(entry.value, type=LeaseRecord) if entry else _NO_HOLDER
@@ -265,17 +275,20 @@ class Lease:
 
     def _renew_periodically(self) -> None:
         try:
-            while not self._has_ended.wait(min(_RENEWAL_INTERVAL * self._time_scale, _MAX_RENEWAL_INTERVAL)):
-                value, started_at = self._record.value, time.monotonic()
-                self._record.write(
-                    replace(
-                        value,
-                        renewal_count=value.renewal_count + 1,
-                        is_offered=self._is_offered,
-                        slow_delays=self._slow_delays,
-                        move_count=self._move_count,
-                    )
+            while not self._has_ended.wait(self._renewal_interval):
+                value = replace(
+                    self._record.value,
+                    renewal_count=self._record.value.renewal_count + 1,
+                    is_offered=self._is_offered,
+                    slow_delays=self._slow_delays,
+                    move_count=self._move_count,
                 )
+                revision = self._relay_renewal and self._relay_renewal(self._record.revision, value)
+                started_at = time.monotonic()  # The relay's delay says nothing about this host.
+                if self._relay_renewal:
+                    self._record.finish_relayed_write(value, revision)
+                else:
+                    self._record.write(value)
                 self._renewed_at, self._renewal_seconds = started_at, time.monotonic() - started_at
             self._record.write(replace(self._record.value, is_released=True))
         except FencedError:

@@ -1,7 +1,8 @@
 """Group commit of the captures' records, so that etcd's transactions do not grow with the number of shards.
 
 A capture sends the compare-and-swap that registers a batch to the coordinator, inside its report. The
-coordinator commits those of many shards in one transaction, and adopts each report only after that.
+coordinator commits those of many shards in one transaction, and adopts each report only after that. With
+many shards, the renewals of their leases join those transactions.
 
 The coordinator is only a proxy. It writes the capture's value if the record has the capture's revision, so a
 fenced capture registers nothing, and neither does a late request. After a lost request or reply, capture
@@ -17,7 +18,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from crossfeed.cluster.transport.messages import BatchRegistered, CaptureReport, RegisterBatch
+from crossfeed.cluster.transport.messages import RecordStored
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.metadata_store import MAX_TRANSACTION_KEY_COUNT, MetadataRefusedError, MetadataStore
 
@@ -41,15 +42,12 @@ class RecordRelay:
         self._swaps: dict[str, _Swap] = {}
         self._committer: asyncio.Task[None] | None = None
 
-    async def register_batch(self, report: CaptureReport) -> int | None:
-        """Store `report.record` if it replaces `report.revision`, and return its revision.
-
-        None means that the capture must find the outcome itself.
-        """
-        if (key := report.shard_id.key) in self._swaps:
+    async def compare_and_swap(self, key: str, expected_revision: int, value: msgspec.Struct) -> int | None:
+        """Return the new revision. None means that the capture must find the outcome itself."""
+        if key in self._swaps:
             return None
         revision = asyncio.get_running_loop().create_future()
-        self._swaps[key] = _Swap(report.revision, msgspec.msgpack.encode(report.record), revision)
+        self._swaps[key] = _Swap(expected_revision, msgspec.msgpack.encode(value), revision)
         if self._committer is None or self._committer.done():
             self._committer = asyncio.create_task(self._commit_continuously())
         result: int | None = await revision
@@ -77,12 +75,8 @@ class RecordRelay:
                     swap.revision.set_result(revisions[key] if revisions else None)
 
 
-def request_registration(
-    send_request: Callable[[RegisterBatch, float], BatchRegistered],
-    report: CaptureReport,
-    retry_seconds: float,
-) -> int | None:
-    """Capture's side of `RecordRelay.register_batch`. `send_request` also takes a timeout.
+def request_swap(send_request: Callable[[float], RecordStored], retry_seconds: float) -> int | None:
+    """Capture's side of `RecordRelay.compare_and_swap`. `send_request` takes a timeout.
 
     Without an answer it repeats the request for about `retry_seconds`. That bounds the direct writes of many
     shards while there is no coordinator, whose takeover needs the metadata store.
@@ -91,7 +85,7 @@ def request_registration(
     while True:
         try:
             timeout = max(_REPLY_TIMEOUT, deadline - time.monotonic())
-            return send_request(RegisterBatch(report), timeout).revision
+            return send_request(timeout).revision
         except TransientError:
             if time.monotonic() + _RETRY_DELAY > deadline:
                 return None

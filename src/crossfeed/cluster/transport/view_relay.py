@@ -62,7 +62,11 @@ class ViewRelay:
 
 
 class ViewFollower:
-    """Capture's side. `send_request` returns the coordinator's reply, or raises `TransientError`."""
+    """Capture's side. `send_request` returns the coordinator's reply, or raises `TransientError`.
+
+    Attributes:
+        may_be_awaited: The last `ViewsRead.is_awaited`, or true if there was no reply.
+    """
 
     def __init__(
         self, metadata: MetadataStore, shard_id: ShardId, send_request: Callable[[ReadViews], ViewsRead]
@@ -71,6 +75,7 @@ class ViewFollower:
         self._shard_id = shard_id
         self._send_request = send_request
         self._reading = _read_store(metadata)
+        self.may_be_awaited = True
 
     @property
     def views(self) -> ViewSnapshot:
@@ -80,6 +85,7 @@ class ViewFollower:
         reply = None
         with suppress(TransientError):
             reply = self._send_request(ReadViews(self._shard_id, self.views.catalog_revision))
+        self.may_be_awaited = reply is None or reply.is_awaited
         if reply and reply.revision >= self._reading.revision:
             records = {record.build: record for record in reply.records}
             views = ViewSnapshot(reply.catalog or self.views.catalog, records, reply.catalog_revision)

@@ -10,15 +10,16 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
-from crossfeed.cluster.runtime.lease import LEASE_DURATION
+from crossfeed.cluster.runtime.lease import LEASE_DURATION, get_capture_lease_key
 from crossfeed.cluster.transport.connection import Connection
 from crossfeed.cluster.transport.messages import (
-    BatchRegistered,
+    RecordStored,
     CaptureHeartbeat,
     CaptureReport,
     Message,
     ReadViews,
     RegisterBatch,
+    RenewLease,
     WaitForCaptureLoss,
 )
 from crossfeed.cluster.transport.record_relay import RecordRelay
@@ -26,7 +27,7 @@ from crossfeed.cluster.transport.view_relay import ViewRelay
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.records import ShardId
 
-CaptureMessage = CaptureReport | RegisterBatch | CaptureHeartbeat | WaitForCaptureLoss | ReadViews
+CaptureMessage = CaptureReport | RegisterBatch | RenewLease | CaptureHeartbeat | WaitForCaptureLoss | ReadViews
 
 _TICK_INTERVAL = 0.25
 _MAX_SILENT_TICK_COUNT = round(LEASE_DURATION / _TICK_INTERVAL)
@@ -63,6 +64,7 @@ class CaptureService:
         self._segments = segments
         self._records = RecordRelay(metadata, version_interval)
         self._views = ViewRelay(metadata)
+        self._awaited_shards: dict[ShardId, set[ShardId]] = {}
         self._silences = SilenceDetector()
 
     async def detect_silences(self) -> None:
@@ -78,11 +80,15 @@ class CaptureService:
         match message:
             case RegisterBatch(report):
                 self._silences.record_message(report.shard_id)
-                if revision := await self._records.register_batch(report):
+                revision = await self._records.compare_and_swap(report.shard_id.key, report.revision, report.record)
+                if revision:
                     known = membership.captures.get(report.shard_id)
                     if known is None or known.revision < revision:  # After a timeout, capture has gone on.
                         self._add_report(membership, connection, replace(report, revision=revision))
-                return BatchRegistered(revision)
+                return RecordStored(revision)
+            case RenewLease(shard_id, expected_revision, lease):
+                key = get_capture_lease_key(shard_id)
+                return RecordStored(await self._records.compare_and_swap(key, expected_revision, lease))
             case CaptureReport():
                 self._silences.record_message(message.shard_id)
                 self._add_report(membership, connection, message)
@@ -91,9 +97,14 @@ class CaptureService:
             case WaitForCaptureLoss():
                 await self._silences.wait_for_loss(message.shard_id)
             case ReadViews():
-                return await self._views.read_views(message)
+                reply = await self._views.read_views(message)
+                is_awaited = any(message.shard_id in shards for shards in self._awaited_shards.values())
+                return replace(reply, is_awaited=is_awaited)
         return None
 
     def _add_report(self, membership: Membership, connection: Connection, report: CaptureReport) -> None:
         self._segments.add_headers(report.segments)
+        self._awaited_shards.pop(report.shard_id, None)
+        if shards := report.record.awaited_shards:
+            self._awaited_shards[report.shard_id] = {ShardId(report.shard_id.source, item) for item in shards}
         membership.handle_message(connection, report)
