@@ -15,6 +15,7 @@ import tempfile
 import time
 import urllib.request
 from collections import Counter
+from collections.abc import Collection
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Annotated, Any
@@ -111,13 +112,15 @@ def sample_view(connection: psycopg.Connection[Any]) -> tuple[int, np.ndarray]:
     return rows[0][0], sampled_at - offsets / 1e6
 
 
-def wait_until_current(url: str) -> None:
-    """Return once every shard's position has passed the time of the call."""
+def wait_until_current(url: str, nodes: Collection[psutil.Process] = ()) -> None:
+    """Return once every shard's position has passed the time of the call. None of `nodes` may exit."""
     started_at = time.time()
     while (elapsed := time.time() - started_at) < _CATCH_UP_TIMEOUT:
         with suppress(psycopg.Error), psycopg.connect(url, autocommit=True) as connection:
             if sample_view(connection)[1].max() < elapsed:
                 return
+        if exited := [node for node in nodes if node.status() == psutil.STATUS_ZOMBIE]:
+            raise RuntimeError(f"the process {exited[0].pid} has exited")
         time.sleep(0.5)
     raise TimeoutError(f"the view has not caught up within {_CATCH_UP_TIMEOUT} s")
 
@@ -147,7 +150,7 @@ def run_benchmark(
             cluster.start_node(role)
         gateway = cluster.start_node("gateway")
         cluster.start_captures("capture")
-        wait_until_current(gateway.url)
+        wait_until_current(gateway.url, [item for items in cluster.processes.values() for item in items])
         connection = stack.enter_context(psycopg.connect(gateway.url, autocommit=True))
         if standbys:
             cluster.start_node("coordinator", "--workers", str(workers))

@@ -154,10 +154,7 @@ def test_backup_with_the_last_commit_is_restored_without_a_reload(tmp_path, monk
     assert restored.era == 0 and restored.first_epoch and read_catalog(restored.metadata).next_build == 2
 
 
-@pytest.mark.parametrize(
-    "has_last_renewal",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception))],
-)
+@pytest.mark.parametrize("has_last_renewal", [False, True])
 def test_renewal_of_a_lease_does_not_confirm_a_backup(tmp_path, monkeypatch, has_last_renewal):
     """The object store is down, the coordinator has died, and a capture has not read its last commit."""
 
@@ -165,7 +162,7 @@ def test_renewal_of_a_lease_does_not_confirm_a_backup(tmp_path, monkeypatch, has
         with suppress(FencedError):
             lease.write(lease.value + 1)
 
-    def read_lease_revision():
+    def read_confirmation_revision():
         revision = read_revision()
         renew_lease()
         return revision
@@ -184,8 +181,50 @@ def test_renewal_of_a_lease_does_not_confirm_a_backup(tmp_path, monkeypatch, has
             renew_lease()
         backup.backup(database)
     guard = PipelineGuard(storage)
-    read_revision = guard._read_lease_revision
-    monkeypatch.setattr(guard, "_read_lease_revision", read_lease_revision)
+    read_revision = guard._read_confirmation_revision
+    monkeypatch.setattr(guard, "_read_confirmation_revision", read_confirmation_revision)
     monkeypatch.setattr(storage.objects, "list_names", Mock(side_effect=TransientError("cannot list")))
     with pytest.raises(TransientError):
         guard.check_pipeline()
+
+
+@pytest.mark.parametrize("backup_moment", ["before the commit", "before its application", "after it"])
+def test_surviving_coordinator_confirms_only_a_backup_with_its_last_commit(tmp_path, monkeypatch, backup_moment):
+    """The object store is down after the restore."""
+
+    def take_backup(moment):
+        if moment == backup_moment:
+            database.backup(backup)
+
+    def read_confirmation_revision():
+        revision = read_revision()
+        metadata.confirm_history()
+        return revision
+
+    config = load_storage_config(tmp_path, "data")
+    check_marker(storage := open_storage(config))
+    metadata, put_object = TwoPhaseMetadataStore(storage, "fence", 1), storage.objects.put
+    store_record(metadata, CATALOG_KEY, Catalog(next_build=2))
+    with (
+        closing(sqlite3.connect(config.local_directory / METADATA_FILE_NAME, check_same_thread=False)) as database,
+        closing(sqlite3.connect(":memory:", check_same_thread=False)) as backup,
+    ):
+        monkeypatch.setattr(
+            storage.objects, "put", lambda *item: put_object(*item) or take_backup("before its application")
+        )
+        take_backup("before the commit")
+        store_record(metadata, CATALOG_KEY, Catalog(next_build=3))
+        take_backup("after it")
+        backup.backup(database)
+    guard = PipelineGuard(storage)
+    read_revision = guard._read_confirmation_revision
+    monkeypatch.setattr(guard, "_read_confirmation_revision", read_confirmation_revision)
+    monkeypatch.setattr("crossfeed.storage.pipeline_guard._CONFIRMATION_TIMEOUT", 0.3)
+    monkeypatch.setattr(storage.objects, "list_names", Mock(side_effect=TransientError("cannot list")))
+    if backup_moment == "after it":
+        assert guard.read_current_records(lambda: read_catalog(storage.metadata)).next_build == 3
+        return
+    with pytest.raises(TransientError, match="cannot list"):
+        guard.check_pipeline()
+    with pytest.raises(OutdatedMetadataError):  # Further commits would raise the record past the lost one.
+        metadata.commit_transaction({}, {"views/builds/1": b""})

@@ -381,3 +381,20 @@ def test_local_object_has_no_name_until_it_is_complete(tmp_path, monkeypatch):
     assert store.list_names("records") == [] and temporary_path.exists()
     os.utime(temporary_path, (0, 0))
     assert store.list_names("records") == [] and not temporary_path.exists()
+
+
+@pytest.mark.usefixtures("long_etcd_timeout")
+def test_watch_follows_a_key_without_reading_it(etcd, tmp_path, monkeypatch):
+    def is_streamed(value):
+        metadata.commit_transaction({}, {"lease": value, "lease-standby": b"other"})
+        reads.reset_mock()
+        entry = watch.get_entry()
+        return not reads.called and (entry and entry.value) == value
+
+    metadata = EtcdMetadataStore(etcd.urls, tmp_path.name)
+    monkeypatch.setattr(metadata, "get", reads := Mock(wraps=metadata.get))
+    with closing(KeyWatch(metadata, "lease", max_age=3600)) as watch:
+        for value in (b"first", bytes(100_000), None):
+            wait_until(partial(is_streamed, value))
+        watch._max_age = 0
+        assert watch.get_entry() is None and reads.called

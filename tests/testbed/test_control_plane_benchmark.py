@@ -3,6 +3,10 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
 SCRIPT_PATH = Path(__file__).parents[2] / "benchmarks" / "control_plane.py"
 
 

@@ -40,6 +40,8 @@ OUTDATED_KEY = f"{PIPELINE_KEY}-outdated"
 PREPARED_KEY = "prepared-commit"
 UNCOPIED_CATALOG_KEY = "uncopied-catalog"
 """Exists while a restore would find an earlier catalog. No capture may then begin to omit a table."""
+CONFIRMATION_KEY = "leases/coordinator-confirmation"
+"""Only a store that has every commit which readers can have seen accepts a write of this key."""
 HISTORY_KEYS = (HISTORY_KEY, OUTDATED_KEY, PREPARED_KEY, UNCOPIED_CATALOG_KEY)
 NUMBERS_PER_ERA = 10**12
 """Of epochs, writers and versions."""

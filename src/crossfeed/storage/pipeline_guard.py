@@ -7,7 +7,6 @@ The metadata store's keys have no pipeline id, and builds and manifests are numb
 
 import asyncio
 import math
-import re
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -18,6 +17,7 @@ import msgspec
 
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.history import (
+    CONFIRMATION_KEY,
     HISTORY_KEY,
     OUTDATED_KEY,
     HistoryRecord,
@@ -35,9 +35,7 @@ ResultT = TypeVar("ResultT")
 
 _MAX_CHECK_GAP = 2.0
 """A process that has not read the record for this many seconds may have missed the commits that are lost."""
-_COPY_READ_TIMEOUT, _RENEWAL_TIMEOUT, _RENEWAL_POLL_INTERVAL = 0.5, 3.0, 0.1
-_LEASE_PREFIX = "leases/"
-_GUARDED_LEASE_PATTERN = re.compile(rf"{_LEASE_PREFIX}(coordinator|exporter|captures/.+/\d+)")
+_COPY_READ_TIMEOUT, _CONFIRMATION_TIMEOUT, _CONFIRMATION_POLL_INTERVAL = 0.5, 3.0, 0.1
 
 
 class PipelineGuard:
@@ -60,7 +58,7 @@ class PipelineGuard:
         checked_at, records = self._checked_at, read_records()
         started_at, state = time.monotonic(), self._read_state()
         if state.pipeline_id == self._storage.pipeline_id and time.monotonic() - checked_at > _MAX_CHECK_GAP:
-            self._wait_for_copy_or_renewal()
+            self._wait_for_copy_or_confirmation()
             if (state := self._read_state()).pipeline_id == self._storage.pipeline_id:
                 roll_forward(self._storage.metadata, state, self._copy)
             records = read_records()
@@ -107,27 +105,26 @@ class PipelineGuard:
             if self._is_superseded(state):
                 raise OutdatedMetadataError
 
-    def _wait_for_copy_or_renewal(self) -> None:
-        """Read the copy. If the object store fails or is slow, the renewal of a lease replaces that.
+    def _wait_for_copy_or_confirmation(self) -> None:
+        """Read the copy. If the object store fails or is slow, the next `confirm_history` replaces that.
 
-        The holder has passed this check, and its compare-and-swap fails in a store that lacks its last write.
+        The renewal of a lease would not do, since a backup can have the last renewal and lack a later commit.
         """
         executor = ThreadPoolExecutor(1)
         copy_read = executor.submit(self.read_copy)
         executor.shutdown(wait=False)
         if wait([copy_read], _COPY_READ_TIMEOUT).done and not copy_read.exception():
             return
-        deadline, first_revision = time.monotonic() + _RENEWAL_TIMEOUT, self._read_lease_revision()
+        deadline, first_revision = time.monotonic() + _CONFIRMATION_TIMEOUT, self._read_confirmation_revision()
         while not (copy_read.done() and (not copy_read.exception() or time.monotonic() > deadline)):
-            time.sleep(_RENEWAL_POLL_INTERVAL)
-            if self._read_lease_revision() > first_revision:
+            time.sleep(_CONFIRMATION_POLL_INTERVAL)
+            if self._read_confirmation_revision() > first_revision:
                 return
         copy_read.result()
 
-    def _read_lease_revision(self) -> int:
-        entries = self._storage.metadata.get_prefix(_LEASE_PREFIX)
-        keys = filter(_GUARDED_LEASE_PATTERN.fullmatch, entries)
-        return max((entries[key].revision for key in keys), default=ABSENT)
+    def _read_confirmation_revision(self) -> int:
+        entry = self._storage.metadata.get(CONFIRMATION_KEY)
+        return entry.revision if entry else ABSENT
 
     def _mark_outdated(self, state: HistoryState) -> None:
         lost_record = msgspec.msgpack.encode(max(state.record, state.lost_record or state.record))

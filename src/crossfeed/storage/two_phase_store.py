@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from crossfeed.model.errors import ConfigError, FencedError, TransientError
 from crossfeed.storage.fencing import FencedMetadataStore, acquire_fence
 from crossfeed.storage.history import (
+    CONFIRMATION_KEY,
     HISTORY_KEY,
     HISTORY_KEYS,
     OUTDATED_KEY,
@@ -93,6 +94,9 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
         self._queue_lock = threading.Lock()
         self._is_committing = False
         self._state: HistoryState | None = None
+        self._known_record = HistoryRecord()  # The highest that this store has written.
+        self._visible_record = HistoryRecord()  # No reader has seen a later commit of this store.
+        self._confirmation_lock = threading.Lock()
         self._last_copy: _Copy | None = None
         self._uncopied_count = self._copied_count = 0  # Of the transactions that skipped the phases.
         self._is_object_store_checked = False
@@ -121,6 +125,16 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
     def try_compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int | None:
         revisions = self._submit_transaction({key: expected_revision}, {key: value})
         return None if revisions is None else revisions[key]
+
+    def confirm_history(self) -> None:
+        """Write `CONFIRMATION_KEY` if the metadata store has every commit that this store may have applied.
+
+        The fence and the check before construction cover those of earlier epochs.
+        """
+        with self._confirmation_lock:
+            state = read_history(self._fenced)
+            if state.record >= self._visible_record and not state.needs_recovery:
+                self._fenced.commit_transaction({HISTORY_KEY: state.revision}, {CONFIRMATION_KEY: b"1"})
 
     def delete_old_copies(self) -> None:
         """Keep the copies that have the values of this store's last commit, and all later ones."""
@@ -224,6 +238,7 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
                 {HISTORY_KEY: msgspec.msgpack.encode(record), PREPARED_KEY: msgspec.msgpack.encode(commit)},
             )
             if prepared:
+                self._known_record = record
                 break
             if self._read_state().revision == state.revision:
                 return None
@@ -236,6 +251,8 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
             with self._translate_errors():
                 name = write_history_copy(self._storage.objects, record, contents)
             self.object_store_error = None
+            with self._confirmation_lock:
+                self._visible_record = record.increment_sequence()
             revisions = apply_commit(self._fenced, commit, prepared[PREPARED_KEY])
         except TransientError:
             # A full etcd still deletes. Readers would otherwise try to apply the commit, and fail.
@@ -245,6 +262,7 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
             self.object_store_error = None
             return revisions
         if revisions is not None:
+            self._known_record = record.increment_sequence()
             self._state = state._replace(record=record.increment_sequence(), revision=revisions[HISTORY_KEY])
         elif (revisions := self._read_applied_revisions(commit)) is None:
             return None
@@ -280,7 +298,7 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
         return {key: entry.revision for key in commit.writes if (entry := self.get(key))}
 
     def _read_state(self) -> HistoryState:
-        state = read_history(self._fenced)
+        state = read_history(self._fenced, self._known_record)
         if state.needs_recovery:
             raise OutdatedMetadataError
         self._state = state

@@ -1,4 +1,4 @@
-"""Deletes the objects that `crossfeed.storage.history` no longer needs."""
+"""Confirms the metadata, and deletes the objects that `crossfeed.storage.history` no longer needs."""
 
 import asyncio
 from contextlib import suppress
@@ -11,6 +11,16 @@ from crossfeed.storage.records import read_view_snapshot
 from crossfeed.storage.two_phase_store import TwoPhaseMetadataStore
 
 _DELETION_CHECK_INTERVAL = 10.0
+_CONFIRMATION_INTERVAL = 0.5
+
+
+async def confirm_history_periodically(storage: PipelineStorage) -> None:
+    """Lets the nodes that cannot read the object store know that the metadata is current."""
+    assert isinstance(storage.metadata, TwoPhaseMetadataStore)
+    while True:
+        await asyncio.sleep(_CONFIRMATION_INTERVAL)
+        with suppress(TransientError):
+            await asyncio.to_thread(storage.metadata.confirm_history)
 
 
 async def delete_old_copies(storage: PipelineStorage) -> None:
