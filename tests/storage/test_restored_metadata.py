@@ -189,7 +189,9 @@ def test_renewal_of_a_lease_does_not_confirm_a_backup(tmp_path, monkeypatch, has
 
 
 @pytest.mark.parametrize("backup_moment", ["before the commit", "before its application", "after it"])
-def test_surviving_coordinator_confirms_only_a_backup_with_its_last_commit(tmp_path, monkeypatch, backup_moment):
+def test_surviving_coordinator_confirms_only_a_backup_with_its_last_commit(
+    tmp_path, monkeypatch, backup_moment
+):
     """The object store is down after the restore."""
 
     def take_backup(moment):
@@ -206,7 +208,9 @@ def test_surviving_coordinator_confirms_only_a_backup_with_its_last_commit(tmp_p
     metadata, put_object = TwoPhaseMetadataStore(storage, "fence", 1), storage.objects.put
     store_record(metadata, CATALOG_KEY, Catalog(next_build=2))
     with (
-        closing(sqlite3.connect(config.local_directory / METADATA_FILE_NAME, check_same_thread=False)) as database,
+        closing(
+            sqlite3.connect(config.local_directory / METADATA_FILE_NAME, check_same_thread=False)
+        ) as database,
         closing(sqlite3.connect(":memory:", check_same_thread=False)) as backup,
     ):
         monkeypatch.setattr(

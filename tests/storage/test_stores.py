@@ -8,6 +8,8 @@ import sqlite3
 from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
+from functools import partial
+from unittest.mock import Mock
 
 import pyarrow as pa
 import pytest
@@ -17,6 +19,7 @@ from crossfeed.model.errors import FencedError, TransientError, UnreadableObject
 from crossfeed.storage.encoding import ObjectBuilder, encode_header, read_header, read_table
 from crossfeed.storage.etcd import EtcdMetadataStore
 from crossfeed.storage.fencing import FencedMetadataStore
+from crossfeed.storage.key_watch import KeyWatch
 from crossfeed.storage.metadata_store import (
     ABSENT,
     MAX_TRANSACTION_KEY_COUNT,

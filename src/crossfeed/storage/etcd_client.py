@@ -107,10 +107,12 @@ class EtcdClient:
         """Yield the results of a streaming call, until it fails or has long been silent."""
         url = f"{self._endpoints[self._endpoint_index]}/v3/{path}"
         options: dict[str, Any] = {"headers": self._headers, "timeout": _STREAM_TIMEOUT}
-        with suppress(urllib3.exceptions.HTTPError, OSError, ValueError, KeyError):
-            with self._pool.request("POST", url, json=body, preload_content=False, **options) as response:
-                for line in response:
-                    yield json.loads(line)["result"]
+        with (
+            suppress(urllib3.exceptions.HTTPError, OSError, ValueError, KeyError),
+            self._pool.request("POST", url, json=body, preload_content=False, **options) as response,
+        ):
+            for line in response:
+                yield json.loads(line)["result"]
 
     def _send_authenticated(self, endpoint: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
         try:

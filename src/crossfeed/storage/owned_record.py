@@ -92,7 +92,7 @@ class OwnedRecord(Generic[ValueT]):
         self.value, self.revision = value, revision
 
     def finish_relayed_write(self, value: ValueT, revision: int | None) -> None:
-        """Like `write`, after another process was asked for it. `revision` is the result, if that is known."""
+        """Like `write`, after another process was asked for it. `revision` is the result, if known."""
         if revision:
             self.value, self.revision = value, revision
             return

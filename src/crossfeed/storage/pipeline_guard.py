@@ -115,7 +115,10 @@ class PipelineGuard:
         executor.shutdown(wait=False)
         if wait([copy_read], _COPY_READ_TIMEOUT).done and not copy_read.exception():
             return
-        deadline, first_revision = time.monotonic() + _CONFIRMATION_TIMEOUT, self._read_confirmation_revision()
+        deadline, first_revision = (
+            time.monotonic() + _CONFIRMATION_TIMEOUT,
+            self._read_confirmation_revision(),
+        )
         while not (copy_read.done() and (not copy_read.exception() or time.monotonic() > deadline)):
             time.sleep(_CONFIRMATION_POLL_INTERVAL)
             if self._read_confirmation_revision() > first_revision:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from crossfeed.cluster.capture.retention import assign_next_writer
 from crossfeed.cluster.coordinator.nodes.capture_service import CaptureService, SilenceDetector
 from crossfeed.cluster.coordinator.nodes.membership import Membership
-from crossfeed.cluster.transport.messages import RecordStored, CaptureReport, RegisterBatch
+from crossfeed.cluster.transport.messages import CaptureReport, RecordStored, RegisterBatch
 from crossfeed.cluster.transport.record_relay import request_swap
 from crossfeed.model.errors import FencedError, TransientError
 from crossfeed.storage.metadata_store import MAX_TRANSACTION_KEY_COUNT, SqliteMetadataStore
@@ -145,9 +145,7 @@ def test_report_that_was_sent_during_a_registration_does_not_replace_its_record(
 
 
 @pytest.mark.parametrize(("retry_seconds", "expected_revision"), [(0, None), (3600, 7)])
-def test_capture_of_one_of_many_shards_waits_for_the_next_coordinator(
-    retry_seconds, expected_revision
-):
+def test_capture_of_one_of_many_shards_waits_for_the_next_coordinator(retry_seconds, expected_revision):
     send_request = MagicMock(side_effect=[TransientError("no connection"), RecordStored(7)])
     assert request_swap(send_request, retry_seconds) == expected_revision
 

@@ -12,12 +12,12 @@ from msgspec.structs import replace
 from crossfeed.cluster.runtime.node import CoordinatorLink, Node
 from crossfeed.cluster.transport.connection import Handler
 from crossfeed.cluster.transport.messages import (
-    RecordStored,
     CaptureHeartbeat,
     CaptureReport,
     Done,
     Message,
     ReadViews,
+    RecordStored,
     RegisterBatch,
     RenewLease,
     ViewsRead,
@@ -57,7 +57,9 @@ class CoordinatorClient:
     def register_batch(self, report: CaptureReport) -> int | None:
         """Return the revision with which the coordinator has stored and adopted `report`, or None."""
         retry_seconds = _DIRECT_WRITE_INTERVAL * (self._config.polling_scale - 1)
-        revision = request_swap(partial(self._send_request, RegisterBatch(report), RecordStored), retry_seconds)
+        revision = request_swap(
+            partial(self._send_request, RegisterBatch(report), RecordStored), retry_seconds
+        )
         if revision:
             self._remember_report(replace(report, revision=revision))
         return revision

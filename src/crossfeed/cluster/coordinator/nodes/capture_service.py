@@ -13,11 +13,11 @@ from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
 from crossfeed.cluster.runtime.lease import LEASE_DURATION, get_capture_lease_key
 from crossfeed.cluster.transport.connection import Connection
 from crossfeed.cluster.transport.messages import (
-    RecordStored,
     CaptureHeartbeat,
     CaptureReport,
     Message,
     ReadViews,
+    RecordStored,
     RegisterBatch,
     RenewLease,
     WaitForCaptureLoss,
@@ -27,7 +27,9 @@ from crossfeed.cluster.transport.view_relay import ViewRelay
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.records import ShardId
 
-CaptureMessage = CaptureReport | RegisterBatch | RenewLease | CaptureHeartbeat | WaitForCaptureLoss | ReadViews
+CaptureMessage = (
+    CaptureReport | RegisterBatch | RenewLease | CaptureHeartbeat | WaitForCaptureLoss | ReadViews
+)
 
 _TICK_INTERVAL = 0.25
 _MAX_SILENT_TICK_COUNT = round(LEASE_DURATION / _TICK_INTERVAL)
@@ -80,7 +82,9 @@ class CaptureService:
         match message:
             case RegisterBatch(report):
                 self._silences.record_message(report.shard_id)
-                revision = await self._records.compare_and_swap(report.shard_id.key, report.revision, report.record)
+                revision = await self._records.compare_and_swap(
+                    report.shard_id.key, report.revision, report.record
+                )
                 if revision:
                     known = membership.captures.get(report.shard_id)
                     if known is None or known.revision < revision:  # After a timeout, capture has gone on.
