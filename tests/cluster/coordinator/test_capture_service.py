@@ -1,6 +1,7 @@
 """Captures register their batches through the coordinator, which may lose, delay or repeat a request."""
 
 import asyncio
+from contextlib import nullcontext
 from unittest.mock import MagicMock
 
 import pytest
@@ -94,27 +95,29 @@ def test_batches_of_many_shards_share_transactions(metadata):
 def test_deposed_capture_registers_nothing_and_blocks_no_other_shard(metadata):
     deposed, other, coordinator = Capture(metadata), Capture(metadata, 1), Coordinator(metadata)
     successor, requests = Capture(metadata), [deposed.build_request(), other.build_request()]
-    assert coordinator.handle_messages(*requests) == [RecordStored(None)] * 2
-    assert coordinator.get_sequences() == {}
+    replies = coordinator.handle_messages(*requests)
+    assert replies == [RecordStored(None), RecordStored(metadata.get(other.shard_id.key).revision)]
+    assert coordinator.get_sequences() == {1: 1}
     with pytest.raises(FencedError):
         deposed.record.finish_relayed_write(requests[0].report.record, None)
     assert read_stored(metadata, successor) == successor.record.value
-    other.record.finish_relayed_write(requests[1].report.record, None)
     assert read_stored(metadata, other).log.next_sequence == 1
 
 
+@pytest.mark.parametrize("is_repeated", [False, True])
 @pytest.mark.parametrize("lost_message", ["request", "reply", "reply of the store"])
-def test_batch_is_registered_once_after_a_lost_message_and_a_failover(metadata, lost_message):
+def test_batch_is_registered_once_after_a_lost_message_and_a_failover(metadata, lost_message, is_repeated):
     capture = Capture(metadata)
     request = capture.build_request()
     if lost_message != "request":
         metadata.loses_reply = lost_message == "reply of the store"
-        Coordinator(metadata).handle_messages(request)
+        with pytest.raises(TransientError) if metadata.loses_reply else nullcontext():
+            Coordinator(metadata).handle_messages(request)
         metadata.loses_reply = False
     successor = Coordinator(metadata)
-    [reply] = successor.handle_messages(request)
-    assert (reply.revision is not None) == (lost_message == "request")
-    capture.record.finish_relayed_write(request.report.record, None)
+    revision = successor.handle_messages(request)[0].revision if is_repeated else None
+    assert bool(revision) == is_repeated
+    capture.record.finish_relayed_write(request.report.record, revision)
     assert capture.record.revision == metadata.get(capture.shard_id.key).revision
     assert successor.handle_messages(capture.build_request())[0].revision
     assert read_stored(metadata, capture).log.next_sequence == 2

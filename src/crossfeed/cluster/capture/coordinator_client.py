@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.runtime.lease import get_lease_duration
 from crossfeed.cluster.runtime.node import CoordinatorLink, Node
 from crossfeed.cluster.transport.connection import Handler
 from crossfeed.cluster.transport.messages import (
@@ -32,6 +33,7 @@ ReplyT = TypeVar("ReplyT")
 
 _RESENT_HEADER_COUNT = 32
 _HEARTBEAT_INTERVAL = 0.6
+_REGISTRATION_TIMEOUT = 5.0
 _DIRECT_WRITE_INTERVAL = 0.2
 """Times `polling_scale`, the mean time between a shard's writes while there is no coordinator."""
 _RECONNECT_POLL_INTERVAL = 0.5
@@ -57,16 +59,15 @@ class CoordinatorClient:
     def register_batch(self, report: CaptureReport) -> int | None:
         """Return the revision with which the coordinator has stored and adopted `report`, or None."""
         retry_seconds = _DIRECT_WRITE_INTERVAL * (self._config.polling_scale - 1)
-        revision = request_swap(
-            partial(self._send_request, RegisterBatch(report), RecordStored), retry_seconds
-        )
-        if revision:
+        send_request = partial(self._send_request, RegisterBatch(report), RecordStored, _REGISTRATION_TIMEOUT)
+        if revision := request_swap(send_request, retry_seconds):
             self._remember_report(replace(report, revision=revision))
         return revision
 
     def renew_lease(self, revision: int, lease: LeaseRecord) -> int | None:
         request = RenewLease(self._shard_id, revision, lease)
-        return request_swap(partial(self._send_request, request, RecordStored), retry_seconds=0)
+        timeout = get_lease_duration(self._config.polling_scale) / 3
+        return request_swap(partial(self._send_request, request, RecordStored, timeout), retry_seconds=0)
 
     def request_views(self, request: ReadViews) -> ViewsRead:
         return self._send_request(request, ViewsRead)

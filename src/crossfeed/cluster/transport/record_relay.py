@@ -7,23 +7,27 @@ many shards, the renewals of their leases join those transactions.
 The coordinator is only a proxy. It writes the capture's value if the record has the capture's revision, so a
 fenced capture registers nothing, and neither does a late request. After a lost request or reply, capture
 repeats the same compare-and-swap, in the end directly, and reads the record back if that fails.
+
+A direct write costs etcd ten times as much. So neither a slow store nor another shard's conflict may cause
+many of them, or the store would stay overloaded.
 """
 
 import asyncio
 import random
 import time
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import msgspec
 
 from crossfeed.cluster.transport.messages import RecordStored
+from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import TransientError
-from crossfeed.storage.metadata_store import MAX_TRANSACTION_KEY_COUNT, MetadataRefusedError, MetadataStore
+from crossfeed.storage.metadata_store import MAX_TRANSACTION_KEY_COUNT, MetadataStore
 
 _MAX_COMMIT_INTERVAL, _COMMITS_PER_VERSION = 0.02, 10
-_REPLY_TIMEOUT = 0.5
+_THREAD_COUNT = 8
 _RETRY_DELAY = 0.1
 
 
@@ -41,11 +45,13 @@ class RecordRelay:
         self._commit_interval = min(_MAX_COMMIT_INTERVAL, version_interval / _COMMITS_PER_VERSION)
         self._swaps: dict[str, _Swap] = {}
         self._committer: asyncio.Task[None] | None = None
+        # The event loop's own threads may all be waiting for the object store.
+        self._executor = ThreadPoolExecutor(_THREAD_COUNT, "record-relay")
 
     async def compare_and_swap(self, key: str, expected_revision: int, value: msgspec.Struct) -> int | None:
-        """Return the new revision. None means that the capture must find the outcome itself."""
+        """Return the revision of `value`, or None after a conflict. Raises `TransientError`."""
         if key in self._swaps:
-            return None
+            raise TransientError(f"an earlier write of {key} is still queued")
         revision = asyncio.get_running_loop().create_future()
         self._swaps[key] = _Swap(expected_revision, msgspec.msgpack.encode(value), revision)
         if self._committer is None or self._committer.done():
@@ -57,35 +63,50 @@ class RecordRelay:
         while self._swaps:
             swaps, self._swaps, started_at = list(self._swaps.items()), {}, time.monotonic()
             count = -(-len(swaps) // MAX_TRANSACTION_KEY_COUNT)
-            await asyncio.gather(*(self._commit_swaps(swaps[index::count]) for index in range(count)))
+            await asyncio.gather(*(self._answer_swaps(dict(swaps[index::count])) for index in range(count)))
             await asyncio.sleep(started_at + self._commit_interval - time.monotonic())
 
-    async def _commit_swaps(self, swaps: Sequence[tuple[str, _Swap]]) -> None:
-        """One conflict fails all `swaps`. That is rare, since it takes a takeover or a repeated request."""
-        expected_revisions = {key: swap.expected_revision for key, swap in swaps}
-        writes, revisions = {key: swap.value for key, swap in swaps}, None
-        try:
-            with suppress(TransientError, MetadataRefusedError):
-                revisions = await asyncio.to_thread(
-                    self._metadata.commit_transaction, expected_revisions, writes
-                )
-        finally:
-            for key, swap in swaps:
-                if not swap.revision.done():  # A closed connection cancels it.
-                    swap.revision.set_result(revisions[key] if revisions else None)
+    async def _answer_swaps(self, swaps: Mapping[str, _Swap]) -> None:
+        commit = asyncio.get_running_loop().run_in_executor(self._executor, self._commit_swaps, swaps)
+        await asyncio.wait([commit])
+        error = commit.exception()
+        for key, swap in swaps.items():
+            if swap.revision.done():  # A closed connection cancels it.
+                continue
+            if error:
+                swap.revision.set_exception(TransientError(str(error)))
+            else:
+                swap.revision.set_result(commit.result().get(key))
+
+    def _commit_swaps(self, swaps: Mapping[str, _Swap]) -> dict[str, int]:
+        """Return the revisions of the keys that have their new values, perhaps from an earlier request."""
+        revisions: dict[str, int] = {}
+        while swaps:
+            expected_revisions = {key: swap.expected_revision for key, swap in swaps.items()}
+            writes = {key: swap.value for key, swap in swaps.items()}
+            if committed := self._metadata.commit_transaction(expected_revisions, writes):
+                return revisions | committed
+            entries = zip(swaps, map_in_threads(self._metadata.get, swaps, _THREAD_COUNT), strict=True)
+            stored = {key: entry for key, entry in entries if entry}
+            revisions |= {key: entry.revision for key, entry in stored.items() if entry.value == writes[key]}
+            swaps = {
+                key: swaps[key]
+                for key in stored.keys() - revisions.keys()
+                if stored[key].revision == expected_revisions[key]
+            }
+        return revisions
 
 
-def request_swap(send_request: Callable[[float], RecordStored], retry_seconds: float) -> int | None:
-    """Capture's side of `RecordRelay.compare_and_swap`. `send_request` takes a timeout.
+def request_swap(send_request: Callable[[], RecordStored], retry_seconds: float) -> int | None:
+    """Capture's side of `RecordRelay.compare_and_swap`. After None, it must find the outcome itself.
 
-    Without an answer it repeats the request for about `retry_seconds`. That bounds the direct writes of many
-    shards while there is no coordinator, whose takeover needs the metadata store.
+    It repeats a failed request for about `retry_seconds`. That bounds the direct writes of many shards
+    while there is no coordinator, whose takeover needs the metadata store.
     """
     deadline = time.monotonic() + retry_seconds * random.uniform(0.5, 1.5)
     while True:
         try:
-            timeout = max(_REPLY_TIMEOUT, deadline - time.monotonic())
-            return send_request(timeout).revision
+            return send_request().revision
         except TransientError:
             if time.monotonic() + _RETRY_DELAY > deadline:
                 return None
