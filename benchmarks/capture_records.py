@@ -7,6 +7,7 @@ capture, which sends its messages on a fixed schedule. `control_plane.py` runs w
 """
 
 import asyncio
+import gc
 import json
 import multiprocessing
 import random
@@ -20,6 +21,7 @@ import psutil
 import typer
 from msgspec.structs import replace
 
+from crossfeed.cli.loading import speed_up_imports
 from crossfeed.cluster.coordinator.nodes.capture_service import CaptureService
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
@@ -70,6 +72,7 @@ async def send_batches(address: Address, shard_count: int, interval: float, seco
 
 
 def run_captures(*arguments: Any) -> list[float]:
+    gc.disable()
     return asyncio.run(send_batches(*arguments))
 
 
@@ -100,6 +103,8 @@ def run_benchmark(
     interval: Annotated[float, typer.Option(help="The seconds between a shard's batches.")] = 0.2,
     seconds: float = 10,
 ) -> None:
+    with speed_up_imports():  # It leaves the garbage collector with a node's settings.
+        pass
     with tempfile.TemporaryDirectory() as directory, EtcdCluster(directory) as etcd:
         asyncio.run(measure_costs(etcd, shards, interval, seconds))
 

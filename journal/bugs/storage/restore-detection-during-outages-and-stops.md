@@ -1,5 +1,7 @@
 # The detection of a restore failed queries during an outage, and missed the newest commits
 
+> Superseded in part by [the coordinator's confirmation](renewal-confirmed-a-backup.md).
+
 > Superseded in part by [two-phase commits](backup-of-the-last-commits.md).
 
 A second tester's finds in [the detection of outdated metadata](restored-metadata-starts-a-new-era.md).

@@ -1,5 +1,7 @@
 # The control plane at hundreds of nodes
 
+> Superseded in part by [group commits of the captures' records](capture-records.md).
+
 ## Work that grew with the cluster
 
 | Problem | Change | Its own gain |

@@ -42,6 +42,7 @@ from crossfeed.cluster.runtime.backoff import Backoff
 from crossfeed.cluster.runtime.lease import Lease
 from crossfeed.cluster.runtime.node import Node, RepeatedErrorLog
 from crossfeed.cluster.transport.messages import CaptureReport, HeadRead
+from crossfeed.cluster.transport.record_relay import get_batch_duration
 from crossfeed.cluster.transport.view_relay import ViewFollower
 from crossfeed.config.definitions import UNKNOWN_URL
 from crossfeed.config.pipeline import Config
@@ -252,7 +253,7 @@ class ActiveCapture:
             while True:
                 self._lease.check()
                 session.previous_url_digests = frozenset(self._previous_logs.list_previous_urls(self._source))
-                session.capture_batch(self._config.cluster.version_interval_seconds, views)
+                session.capture_batch(get_batch_duration(self._config), views)
                 if probe := session.last_probe:  # The batch shows that the probed server has this log.
                     self._heads.add_observation(probe[0], HeadRead(*probe[1]))
                 self._reset_backoff_if_repaired()

@@ -22,11 +22,14 @@ from typing import NamedTuple
 import msgspec
 
 from crossfeed.cluster.transport.messages import RecordStored
+from crossfeed.config.pipeline import Config
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.metadata_store import MAX_TRANSACTION_KEY_COUNT, MetadataStore
 
 _MAX_COMMIT_INTERVAL, _COMMITS_PER_VERSION = 0.02, 10
+_MAX_BATCHES_PER_SECOND = 2000
+"""More would take most of the coordinator's interpreter (journal/decisions/cluster/capture-records.md)."""
 _THREAD_COUNT = 8
 _RETRY_DELAY = 0.1
 
@@ -95,6 +98,11 @@ class RecordRelay:
                 if stored[key].revision == expected_revisions[key]
             }
         return revisions
+
+
+def get_batch_duration(config: Config) -> float:
+    shard_count = sum(len(source.urls) for source in config.sources.values())
+    return max(config.cluster.version_interval_seconds, shard_count / _MAX_BATCHES_PER_SECOND)
 
 
 def request_swap(send_request: Callable[[], RecordStored], retry_seconds: float) -> int | None:
