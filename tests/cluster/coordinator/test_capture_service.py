@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from crossfeed.cluster.capture.retention import assign_next_writer
 from crossfeed.cluster.coordinator.nodes.capture_service import CaptureService, SilenceDetector
 from crossfeed.cluster.coordinator.nodes.membership import Membership
-from crossfeed.cluster.transport.messages import CaptureReport, RecordStored, RegisterBatch
+from crossfeed.cluster.transport.messages import CaptureReport, ReadViews, RecordStored, RegisterBatch
 from crossfeed.cluster.transport.record_relay import request_swap
 from crossfeed.model.errors import FencedError, TransientError
 from crossfeed.storage.metadata_store import MAX_TRANSACTION_KEY_COUNT, SqliteMetadataStore
@@ -145,6 +145,16 @@ def test_report_that_was_sent_during_a_registration_does_not_replace_its_record(
     coordinator.handle_messages(capture.build_request())
     coordinator.handle_messages(capture.build_report())
     assert coordinator.get_sequences() == {0: 1}
+
+
+def test_only_an_awaited_shard_is_told_to_read_the_other_records(metadata):
+    coordinator, report = Coordinator(metadata), Capture(metadata).build_report()
+    shard_ids = [ShardId("erp", 1), ShardId("erp", 2), ShardId("tms", 1)]
+    for awaited_shards, expected in [({1}, [True, False, False]), ((), [False] * 3)]:
+        record = replace(report.record, awaited_shards=frozenset(awaited_shards))
+        coordinator.handle_messages(replace(report, record=record))
+        replies = coordinator.handle_messages(*(ReadViews(shard_id, 0) for shard_id in shard_ids))
+        assert [reply.is_awaited for reply in replies] == expected
 
 
 @pytest.mark.parametrize(("retry_seconds", "expected_revision"), [(0, None), (3600, 7)])
