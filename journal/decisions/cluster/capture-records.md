@@ -65,4 +65,3 @@ The other polls were left: those of the coordinator, the exporter and a gateway 
 - Each capture merged the tables of all shards whenever a view had a new version. That was 44% of its interpreter time during a start with 244 shards. It now does so when the catalog changes.
 - Not fixed: the record of a source without slots has 5 bytes for each of its shards, which makes a key 1.5 times as costly at 300 shards.
 
-MEASUREMENTS

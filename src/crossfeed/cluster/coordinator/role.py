@@ -13,7 +13,11 @@ from crossfeed.cluster.coordinator.builds.registry import Builds
 from crossfeed.cluster.coordinator.builds.upgrades import request_upgrade_repairs
 from crossfeed.cluster.coordinator.catalog_owner import CatalogOwner
 from crossfeed.cluster.coordinator.commits.group_store import GroupStore, open_group_record
-from crossfeed.cluster.coordinator.commits.history_cleanup import delete_earlier_eras, delete_old_copies
+from crossfeed.cluster.coordinator.commits.history_cleanup import (
+    confirm_history_periodically,
+    delete_earlier_eras,
+    delete_old_copies,
+)
 from crossfeed.cluster.coordinator.nodes.capture_service import CaptureMessage, CaptureService
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.query_nodes import QueryNodeCoordinator
@@ -107,6 +111,7 @@ class _ActiveCoordinator:
                 self._membership, self._storage.metadata, self._lease.epoch, lambda: self._catalog
             )
             tasks.create_task(serving.run())
+            tasks.create_task(confirm_history_periodically(self._storage))
             tasks.create_task(delete_old_copies(self._storage))
             tasks.create_task(delete_earlier_eras(self._storage))
             tasks.create_task(self._clock.store_periodically(self._storage.metadata))

@@ -22,7 +22,7 @@ from crossfeed.storage.encoding import Extent
 from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.packed_records import PackedRecords
-from crossfeed.storage.records import CaptureRecord, Catalog, ShardId, ViewRecord, get_view_key
+from crossfeed.storage.records import CaptureRecord, Catalog, LeaseRecord, ShardId, ViewRecord, get_view_key
 from crossfeed.storage.segments import Segment
 from crossfeed.storage.serving_records import QueryShard
 
@@ -143,8 +143,16 @@ class RegisterBatch(_Message, frozen=True):
     report: CaptureReport
 
 
-class BatchRegistered(_Message, frozen=True):
-    """`revision` is None if the write has failed, or has an unknown outcome."""
+class RenewLease(_Message, frozen=True):
+    """Store `lease` in place of the shard's lease with `expected_revision`."""
+
+    shard_id: ShardId
+    expected_revision: int
+    lease: LeaseRecord
+
+
+class RecordStored(_Message, frozen=True):
+    """`revision` is None after a conflict."""
 
     revision: int | None
 
@@ -169,12 +177,17 @@ class ReadViews(_Message, frozen=True):
 
 
 class ViewsRead(_Message, frozen=True):
-    """`revision` is the highest among the catalog and the records. `catalog` is None if it is unchanged."""
+    """`revision` is the highest among the catalog and the records. `catalog` is None if it is unchanged.
+
+    Attributes:
+        is_awaited: Whether another capture has reported this shard in its `awaited_shards`.
+    """
 
     revision: int
     catalog_revision: int
     catalog: Catalog | None
     records: list[ViewRecord]
+    is_awaited: bool = False
 
 
 class LookUpRows(_Message, frozen=True):
@@ -615,7 +628,8 @@ Message = (
     | CompactorHello
     | CaptureReport
     | RegisterBatch
-    | BatchRegistered
+    | RenewLease
+    | RecordStored
     | CaptureHeartbeat
     | WaitForCaptureLoss
     | ReadViews
