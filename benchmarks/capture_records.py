@@ -1,4 +1,4 @@
-"""Measures what the captures' records and leases cost the coordinator and etcd, for up to thousands of shards.
+"""Measures what the captures' records and leases cost the coordinator and etcd, at any number of shards.
 
 This process runs the coordinator's `CaptureService` beside a real etcd. A second one has a coroutine for each
 capture, which sends its messages on a fixed schedule. `control_plane.py` runs whole captures instead.
