@@ -13,6 +13,9 @@ between a capture's last renewal and a later commit, and the object store down, 
 
 A coordinator also refuses a record below one that it has written. Otherwise its retries could raise a restored record past the lost one.
 
-**Cost:** two reads and two writes a second. With no coordinator *and* no object store, a gateway that was paused now fails its queries, and no standby takes a lease. Nothing then tells a restore from a crash.
+**Wrong first version:** a standby could no longer replace a dead coordinator while the object store was down, which an existing test requires. Coordinators now read the record twice a second, so the gateways' rule
+for a process without a gap covers them too.
+
+**Cost:** six requests a second, and two for each standby. If the object store is down and every coordinator has died or been paused, a gateway that was paused fails its queries. Nothing then tells a restore from a crash.
 
 **Tests:** tests/storage/test_restored_metadata.py

@@ -9,7 +9,7 @@ import asyncio
 import math
 import time
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from typing import TypeVar
 
@@ -27,7 +27,7 @@ from crossfeed.storage.history import (
     read_history_copy,
     roll_forward,
 )
-from crossfeed.storage.metadata_store import ABSENT
+from crossfeed.storage.metadata_store import ABSENT, MetadataRefusedError
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import ViewRecord
 
@@ -49,6 +49,19 @@ class PipelineGuard:
     def check_pipeline(self) -> None:
         """Raise TransientError unless the metadata store has the current records of this pipeline."""
         self.read_current_records(lambda: None)
+
+    def check_before_takeover(self) -> None:
+        """Like `check_pipeline`, but use the copy also without a gap, if the object store answers."""
+        self._start_copy_read()
+        self.check_pipeline()
+        roll_forward(self._storage.metadata, self._read_state(), self._copy)
+
+    async def check_continuously(self) -> None:
+        """Leave no gap, so that a standby can replace a dead coordinator while the object store is down."""
+        while True:
+            with suppress(TransientError, MetadataRefusedError):
+                await asyncio.to_thread(self.check_pipeline)
+            await asyncio.sleep(_MAX_CHECK_GAP / 4)
 
     def read_current_records(self, read_records: Callable[[], ResultT]) -> ResultT:
         """Return a result of `read_records`, and raise like `check_pipeline`.
@@ -105,15 +118,21 @@ class PipelineGuard:
             if self._is_superseded(state):
                 raise OutdatedMetadataError
 
+    def _start_copy_read(self) -> Future[HistoryRecord]:
+        """Return once the read has ended, or has taken `_COPY_READ_TIMEOUT`."""
+        executor = ThreadPoolExecutor(1)
+        copy_read = executor.submit(self.read_copy)
+        executor.shutdown(wait=False)
+        wait([copy_read], _COPY_READ_TIMEOUT)
+        return copy_read
+
     def _wait_for_copy_or_confirmation(self) -> None:
         """Read the copy. If the object store fails or is slow, the next `confirm_history` replaces that.
 
         The renewal of a lease would not do, since a backup can have the last renewal and lack a later commit.
         """
-        executor = ThreadPoolExecutor(1)
-        copy_read = executor.submit(self.read_copy)
-        executor.shutdown(wait=False)
-        if wait([copy_read], _COPY_READ_TIMEOUT).done and not copy_read.exception():
+        copy_read = self._start_copy_read()
+        if copy_read.done() and not copy_read.exception():
             return
         deadline, first_revision = (
             time.monotonic() + _CONFIRMATION_TIMEOUT,

@@ -281,6 +281,8 @@ async def run_coordinator(
     attach_monitor(address, lambda: membership, lambda: metadata)
     origin = f"the reload of the coordinator at {address}"
     watcher.follow_signals(lambda: apply_coordinator_file(watcher, node.storage, origin))
+    guard = PipelineGuard(node.storage)
+    _checks = asyncio.create_task(guard.check_continuously())  # noqa: RUF006
     while True:
         standby = Standby(node)
         standby_task = asyncio.create_task(standby.run())
@@ -292,7 +294,7 @@ async def run_coordinator(
             store=node.storage.objects,
             measure_delay=node.measure_delay,
             has_exited=standby.has_exited,
-            check_pipeline=PipelineGuard(node.storage).check_pipeline,
+            check_pipeline=guard.check_before_takeover,
         )
         standby_task.cancel()
         lease_reporter = asyncio.create_task(report_overdue_lease(lease))
