@@ -61,7 +61,7 @@ The other polls were left: those of the coordinator, the exporter and a gateway 
 
 ## Work that grew with the square of the shards
 
-- Each capture read all records of its source to find [requests for its location](../../../src/crossfeed/cluster/capture/location_requests.py). It now does so only if the coordinator knows of one.
+- Each capture read all records of its source to find [requests for its location](../../../src/crossfeed/cluster/capture/location_requests.py). Now the coordinator reads them for all, and a capture only if it is awaited.
 - Each capture merged the tables of all shards whenever a view had a new version. That was 44% of its interpreter time during a start with 244 shards. It now does so when the catalog changes.
 - Not fixed: the record of a source without slots has 5 bytes for each of its shards, which makes a key 1.5 times as costly at 300 shards.
 

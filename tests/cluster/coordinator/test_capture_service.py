@@ -148,13 +148,11 @@ def test_report_that_was_sent_during_a_registration_does_not_replace_its_record(
 
 
 def test_only_an_awaited_shard_is_told_to_read_the_other_records(metadata):
-    coordinator, report = Coordinator(metadata), Capture(metadata).build_report()
-    shard_ids = [ShardId("erp", 1), ShardId("erp", 2), ShardId("tms", 1)]
-    for awaited_shards, expected in [({1}, [True, False, False]), ((), [False] * 3)]:
-        record = replace(report.record, awaited_shards=frozenset(awaited_shards))
-        coordinator.handle_messages(replace(report, record=record))
-        replies = coordinator.handle_messages(*(ReadViews(shard_id, 0) for shard_id in shard_ids))
-        assert [reply.is_awaited for reply in replies] == expected
+    record = Capture(metadata).record
+    record.write(replace(record.value, awaited_shards=frozenset([1])))
+    coordinator, shard_ids = Coordinator(metadata), [ShardId("erp", 1), ShardId("erp", 2), ShardId("tms", 1)]
+    replies = [coordinator.handle_messages(ReadViews(shard_id, 0))[0] for shard_id in shard_ids]
+    assert [reply.is_awaited for reply in replies] == [True, False, False]
 
 
 @pytest.mark.parametrize(("retry_seconds", "expected_revision"), [(0, None), (3600, 7)])

@@ -180,7 +180,7 @@ class ViewsRead(_Message, frozen=True):
     """`revision` is the highest among the catalog and the records. `catalog` is None if it is unchanged.
 
     Attributes:
-        is_awaited: Whether another capture has reported this shard in its `awaited_shards`.
+        is_awaited: Whether another shard's record has this one in its `awaited_shards`.
     """
 
     revision: int

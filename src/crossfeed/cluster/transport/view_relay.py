@@ -8,6 +8,7 @@ such a one, so snapshots are ordered by the store's revisions. In any doubt, cap
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -23,12 +24,13 @@ from crossfeed.storage.records import (
     ShardId,
     ViewRecord,
     ViewSnapshot,
+    read_capture_records,
     read_view_snapshot,
 )
 
 ValueT = TypeVar("ValueT")
 
-_CACHE_SECONDS = 0.25
+_CACHE_SECONDS, _AWAITED_SHARDS_CACHE_SECONDS = 0.25, 3.0
 
 
 class _Reading(NamedTuple):
@@ -48,6 +50,8 @@ class ViewRelay:
         self._metadata = metadata
         self._reading: asyncio.Task[_Reading] | None = None
         self._read_at = 0.0
+        self._awaited_shards: set[ShardId] = set()
+        self._awaited_shards_read_at = -math.inf
 
     async def read_views(self, request: ReadViews) -> ViewsRead:
         if self._reading is None or (
@@ -58,7 +62,14 @@ class ViewRelay:
         views, revision = await asyncio.shield(self._reading)
         records = [_select_shard(record, request.shard_id) for record in views.records.values()]
         catalog = None if views.catalog_revision == request.catalog_revision else views.catalog
-        return ViewsRead(revision, views.catalog_revision, catalog, records)
+        if time.monotonic() - self._awaited_shards_read_at > _AWAITED_SHARDS_CACHE_SECONDS:
+            self._awaited_shards_read_at = time.monotonic()
+            captures = await asyncio.to_thread(read_capture_records, self._metadata)
+            self._awaited_shards = {
+                ShardId(key.source, shard) for key, item in captures.items() for shard in item.awaited_shards
+            }
+        is_awaited = request.shard_id in self._awaited_shards
+        return ViewsRead(revision, views.catalog_revision, catalog, records, is_awaited)
 
 
 class ViewFollower:

@@ -66,7 +66,6 @@ class CaptureService:
         self._segments = segments
         self._records = RecordRelay(metadata, version_interval)
         self._views = ViewRelay(metadata)
-        self._awaited_shards: dict[ShardId, set[ShardId]] = {}
         self._silences = SilenceDetector()
 
     async def detect_silences(self) -> None:
@@ -101,14 +100,9 @@ class CaptureService:
             case WaitForCaptureLoss():
                 await self._silences.wait_for_loss(message.shard_id)
             case ReadViews():
-                reply = await self._views.read_views(message)
-                is_awaited = any(message.shard_id in shards for shards in self._awaited_shards.values())
-                return replace(reply, is_awaited=is_awaited)
+                return await self._views.read_views(message)
         return None
 
     def _add_report(self, membership: Membership, connection: Connection, report: CaptureReport) -> None:
         self._segments.add_headers(report.segments)
-        self._awaited_shards.pop(report.shard_id, None)
-        if shards := report.record.awaited_shards:
-            self._awaited_shards[report.shard_id] = {ShardId(report.shard_id.source, item) for item in shards}
         membership.handle_message(connection, report)
