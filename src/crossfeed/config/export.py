@@ -21,6 +21,10 @@ class ExportConfig(Section):
     interval_seconds: float = Field(default=30.0, ge=0.1, le=3600)
     retention_seconds: float = Field(default=6 * 3600.0, ge=1)
     max_outage_seconds: float = Field(default=3600.0, ge=0, le=23 * 3600)
+    # It lets Spark or delta-rs read only the changes between two versions. It is off because each commit then
+    # reads every file that has lost a row. Turn it on for incremental consumers
+    # (journal/decisions/serving/subscriptions.md).
+    change_data_feed: bool = False
 
     @property
     def is_local(self) -> bool:

@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 import pyarrow.json
 import pyarrow.parquet as pq
 
+from crossfeed.export.change_data import ChangeFile
 from crossfeed.export.data_files import DataFile
 from crossfeed.model.position_scopes import (
     PositionScope,
@@ -75,7 +76,10 @@ _TOMBSTONE_SCHEMA = pa.schema([_CHECKPOINT_SCHEMA.field("remove")])
 
 
 class TableVersion(msgspec.Struct, frozen=True):
-    """The whole table at one version. `timestamp` is in Unix milliseconds."""
+    """The whole table at one version. `timestamp` is in Unix milliseconds.
+
+    `change_files` are those of this version's commit, or None if the change data feed is off.
+    """
 
     table_id: str
     number: int
@@ -87,6 +91,7 @@ class TableVersion(msgspec.Struct, frozen=True):
     cursors: tuple[Cursor, ...]
     retention_seconds: int
     position_scopes: PositionScopes = {}
+    change_files: tuple[ChangeFile, ...] | None = None
 
     def continue_scopes(self, view: ViewRecord) -> PositionScopes:
         """Return the scopes of the next version. They differ from those of `view` only after a rename."""
@@ -127,6 +132,10 @@ def encode_commit(old: TableVersion | None, new: TableVersion, is_data_change: b
     removal = {"deletionTimestamp": new.timestamp, "extendedFileMetadata": True}
     actions += ({"remove": _describe_file(f, is_data_change) | removal} for f in old_files - new_files)
     actions += (_build_addition(f, new.timestamp, is_data_change) for f in new_files - old_files)
+    actions += (
+        {"cdc": {"path": file.path, "partitionValues": {}, "size": file.size, "dataChange": False}}
+        for file in new.change_files or ()
+    )
     return msgspec.json.Encoder().encode_lines(actions)
 
 
@@ -187,13 +196,13 @@ def _build_transaction(version: TableVersion) -> _Action:
 
 def _build_definition(version: TableVersion) -> Iterator[_Action]:
     # A feature cannot simply be dropped, so the protocol does not depend on the view's current columns.
-    features = ["deletionVectors", "timestampNtz"]
+    features, has_feed = ["deletionVectors", "timestampNtz"], version.change_files is not None
     yield {
         "protocol": {
             "minReaderVersion": 3,
             "minWriterVersion": 7,
             "readerFeatures": features,
-            "writerFeatures": [*features, _EXCLUSIVE_WRITER_FEATURE],
+            "writerFeatures": [*features, _EXCLUSIVE_WRITER_FEATURE, *["changeDataFeed"] * has_feed],
         }
     }
     yield {
@@ -205,6 +214,7 @@ def _build_definition(version: TableVersion) -> Iterator[_Action]:
             "configuration": {
                 "delta.enableDeletionVectors": "true",
                 "delta.deletedFileRetentionDuration": f"interval {version.retention_seconds} seconds",
+                **({"delta.enableChangeDataFeed": "true"} if has_feed else {}),
             },
         }
     }

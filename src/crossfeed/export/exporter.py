@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.stored_rows.stored_flat_view import StoredFlatView
 from crossfeed.config.export import ExportConfig
+from crossfeed.export.change_data import ChangeFile, check_column_names, write_change_files
 from crossfeed.export.data_files import DataFile, FileLimits, FileWriter
 from crossfeed.export.edit import TableEdit, choose_files_to_rewrite
 from crossfeed.export.location import TableLocation
@@ -215,7 +216,8 @@ class TableExporter:
         deleted_keys: Sequence[pa.Table] = (),
         is_data_change: bool = True,
     ) -> None:
-        log.commit(view, writer.schema.schema_string, files, is_data_change)
+        change_files = self._write_change_files(log, writer, files, is_data_change)
+        log.commit(view, writer.schema.schema_string, files, is_data_change, change_files)
         # After a failure from here on, the index would not match the head, and is loaded again.
         index, self._index = self._index, None
         self._publish_head(log)
@@ -224,6 +226,23 @@ class TableExporter:
                 index.remove_rows(keys)
             index.update_files(files)
         self._index = index
+
+    def _write_change_files(
+        self, log: TableLog, writer: FileWriter, files: Sequence[DataFile], is_data_change: bool
+    ) -> tuple[ChangeFile, ...] | None:
+        """A commit whose changes cannot be named switches the feed off, so that readers fail across it."""
+        if not self.config.change_data_feed:
+            return None
+        check_column_names(writer.schema.names)
+        if not (log.head and is_data_change):
+            return ()  # Readers take the first commit's files as inserted, and skip a compaction.
+        if log.head.schema_string != writer.schema.schema_string:
+            return None
+        try:
+            return write_change_files(writer, log.head.files, files, log.create_file_id)
+        except UnreadableObjectError as error:
+            _logger.warning("the change data feed of view %r has a gap: %s", self.view_name, error)
+            return None
 
     def _load_index(self, log: TableLog, view: ViewRecord) -> RowIndex:
         if self._index is None:

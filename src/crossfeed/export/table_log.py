@@ -45,6 +45,7 @@ from crossfeed.export.actions import (
     encode_commit,
     is_other_commit,
 )
+from crossfeed.export.change_data import ChangeFile
 from crossfeed.export.data_files import DataFile
 from crossfeed.export.location import (
     LAST_CHECKPOINT_NAME,
@@ -163,7 +164,12 @@ class TableLog:
         return file_id
 
     def commit(
-        self, view: ViewRecord, schema_string: str, files: Sequence[DataFile], is_data_change: bool
+        self,
+        view: ViewRecord,
+        schema_string: str,
+        files: Sequence[DataFile],
+        is_data_change: bool,
+        change_files: tuple[ChangeFile, ...] | None = None,
     ) -> None:
         """Make `files`, which hold the rows of `view`, the next version. Call `publish_head` afterwards."""
         assert view.version is not None and self._is_head_published
@@ -182,12 +188,14 @@ class TableLog:
             view.cursors,
             math.ceil(self._retention_seconds),
             self.head.continue_scopes(view) if self.head else view.position_scopes,
+            change_files,
         )
         commit = encode_commit(self.head, version, is_data_change)
         state = _State(version, commit, tuple(self._checkpoints), self._log_checksums)
         state_name = f"{PRIVATE_DIRECTORY}/state-{self.create_file_id()}"
         self.store.put(state_name, encode_header(state))
         names = {name for file in files for name in file.list_object_names()}
+        names |= {file.path for file in change_files or ()}
         try:
             self._check_existence([name for name in names if parse_file_id(name) in self._own_file_ids])
         except UnreadableObjectError as error:
@@ -303,6 +311,7 @@ class TableLog:
         if oldest.state_name in names:
             version = self._read_state(oldest.state_name).version
             live_names = {oldest.state_name}.union(*(file.list_object_names() for file in version.files))
+            live_names |= {file.path for file in version.change_files or ()}
             numbers = {name: parse_file_version(version.table_id, name) for name in set(names) - live_names}
             self.store.delete([name for name, n in numbers.items() if n is not None and n <= oldest.number])
 
