@@ -22,7 +22,7 @@ import numpy as np
 from tests.system.team.support import run_team_shop
 
 ROOT = Path(__file__).parents[1]
-SUBSCRIBER_COUNT, CHANGE_COUNT, CHANGE_INTERVAL = 100, 200, 0.1
+CHANGE_COUNT, CHANGE_INTERVAL = 100, 0.1
 
 
 def read_versions(shop, subscription):
@@ -59,7 +59,13 @@ def measure_throughput(shop):
         time_version("resumption over the fan-out", read_versions(shop, f"SUBSCRIBE sales AFTER {version}"))
 
 
-def measure_latency(shop):
+def measure_latencies(shop):
+    for subscriber_count in (1, 100, 1, 100):
+        shop.execute("DELETE FROM orders WHERE id < 0")
+        measure_latency(shop, subscriber_count)
+
+
+def measure_latency(shop, subscriber_count):
     """The view's only row counts the changes, so each version tells which commits it has."""
 
     def receive_changes(_):
@@ -74,11 +80,13 @@ def measure_latency(shop):
 
     with shop.connect("engineer") as engineer:
         sql = "SELECT count(*) FILTER (WHERE id < 0) AS n FROM shop.orders"
-        engineer.execute(f"CREATE MATERIALIZED VIEW change_count AS {sql}")
+        engineer.execute(
+            f"CREATE OR REPLACE MATERIALIZED VIEW change_count AS {sql}; SELECT crossfeed.wait_for('shop')"
+        )
     ready_threads, commit_times = set(), []
-    with ThreadPoolExecutor(SUBSCRIBER_COUNT) as executor:
-        arrivals = executor.map(receive_changes, range(SUBSCRIBER_COUNT))
-        while len(ready_threads) < SUBSCRIBER_COUNT:
+    with ThreadPoolExecutor(subscriber_count) as executor:
+        arrivals = executor.map(receive_changes, range(subscriber_count))
+        while len(ready_threads) < subscriber_count:
             time.sleep(0.1)
         started_at = time.monotonic()
         for number in range(1, CHANGE_COUNT + 1):
@@ -87,7 +95,9 @@ def measure_latency(shop):
             shop.execute(f"INSERT INTO orders VALUES ({-number}, 1, 1)")
         latencies = np.array(list(arrivals)) - commit_times
     print(
-        "latency: p50 {:.2f} s, p99 {:.2f} s, max {:.2f} s".format(*np.percentile(latencies, [50, 99, 100]))
+        "{} subscribers: p50 {:.2f} s, p99 {:.2f} s, max {:.2f} s".format(
+            subscriber_count, *np.percentile(latencies, [50, 99, 100])
+        )
     )
 
 
@@ -108,15 +118,14 @@ def measure_dbt(shop):
     environment["CROSSFEED_PORT"] = str(shop.pipeline.port)
     for label in ("first build", "unchanged build", "unchanged build"):
         started_at = time.monotonic()
-        with (project / "output.log").open("a") as log:
-            subprocess.run(
-                [ROOT / ".venv/dbt/bin/dbt", "build"], cwd=project, env=environment, stdout=log, check=True
-            )
+        command = [ROOT / ".venv/dbt/bin/dbt", "build"]
+        result = subprocess.run(command, cwd=project, env=environment, capture_output=True, text=True)
+        assert result.returncode == 0, result.stdout + shop.pipeline.log_path.read_text()[-5000:]
         print(f"dbt, {label}: {time.monotonic() - started_at:.1f} s", flush=True)
 
 
 def main():
-    measurements = {"throughput": measure_throughput, "latency": measure_latency, "dbt": measure_dbt}
+    measurements = {"dbt": measure_dbt, "latency": measure_latencies, "throughput": measure_throughput}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="+", choices=measurements)
     parser.add_argument("--orders", type=int, default=1_000_000)
@@ -125,7 +134,7 @@ def main():
     with tempfile.TemporaryDirectory() as directory:
         Path(directory).chmod(0o755)
         with run_team_shop(Path(directory), arguments.orders, arguments.shard_count) as shop:
-            for name in arguments.names:
+            for name in filter(arguments.names.__contains__, measurements):  # A fan-out fails dbt's tests.
                 measurements[name](shop)
 
 

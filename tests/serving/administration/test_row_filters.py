@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from crossfeed.config.gateway import UserConfig
+from crossfeed.serving.maintained import results
 from crossfeed.serving.wire.startup import Authenticator, Login
 from tests.serving.gateway import DUCKDB_OPTIONS, Gateway, load_view
 from tests.serving.shards import ShardedGateway
@@ -103,6 +104,18 @@ def test_users_with_different_filters_share_no_result(gateway):
                 assert set(cursor.execute("SELECT region FROM sales").fetchall()) == set(expected)
             with connection.cursor().copy("COPY sales (region) TO STDOUT") as copy:
                 assert set(copy.rows()) == set(expected)
+
+
+def test_maintained_results_and_rollups_have_no_hidden_rows(gateway, monkeypatch):
+    monkeypatch.setattr(results, "MIN_ROW_COUNT", 1)
+    sql = "SELECT count(*) + {} FROM sales WHERE divisor < {} GROUP BY region ORDER BY region"
+    with connect(gateway, "emea") as connection, connect(gateway, "owner") as owner:
+        for number in range(8):  # Another literal in the select list avoids the result cache.
+            query = sql.format(number, 20 + number // 4)
+            assert owner.execute(query).fetchall() == [(40000 + number,)] * 3
+            assert connection.execute(query).fetchall() == [(40000 + number,)]
+        usage_sql = "SELECT coalesce(sum(maintained_calls + rollup_calls), 0) > 0 FROM pg_stat_statements"
+        assert [item.execute(usage_sql).fetchone() for item in (owner, connection)] == [(True,), (False,)]
 
 
 def test_session_time_zone_does_not_move_a_filter(gateway):

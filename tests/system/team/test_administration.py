@@ -118,5 +118,8 @@ def test_row_filter_follows_a_dimension(shop):
         shop.execute("UPDATE customers SET region = 'APAC' WHERE id = 3")
         connection.execute("SELECT crossfeed.wait_for('shop')")
         assert connection.execute(sql).fetchall() == [(900, "EMEA", "EMEA")]
+        sql = "SELECT count(*), min(replace(region, 'EMEA', '1')::int) FROM sales WHERE "
+        for condition in ("replace(region, 'EMEA', '1')::int = 1", "1 / (1 - id % 3) = 1"):
+            assert connection.execute(sql + condition).fetchall() == [(900, 1)]
         for key in (3, 33, 63):
             assert connection.execute("SELECT * FROM sales WHERE id = %s", [key]).fetchall() == []

@@ -46,6 +46,7 @@ class SessionDefinitions:
 
         Another gateway may have changed them, so this one asks before it uses one or reports a missing table.
         """
+        self._context.database.get_latest_views()  # Waits for the updates that other readers may have.
         names = self._context.definitions.saved_names
         if names and mentions_saved_query(query.tokens, names):
             self._refresh_definitions()

@@ -129,7 +129,10 @@ class ChangeFeed:
         assert status.snapshot_id
         self._renewal_at = time.monotonic() + RENEWAL_INTERVAL
         arguments = (status.snapshot_id.build, status.version, get_manifest(status))
-        self._call_history(SubscriptionHistory.record_version, *arguments)
+        key, value = (SubscriptionHistory, self._name), (arguments, time.monotonic() // RENEWAL_INTERVAL)
+        if self._context.translation_cache.get(key) != value:  # Another subscriber may have done it.
+            self._call_history(SubscriptionHistory.record_version, *arguments)
+            self._context.translation_cache.put(key, value, 0, replaces=True)
 
     def _call_history(self, method: Callable[..., Future[Any]], *arguments: Any) -> Any:
         assert self._context.subscription_history

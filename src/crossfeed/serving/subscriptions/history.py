@@ -49,7 +49,7 @@ class SubscriptionHistory(SharedObject):
         return {}
 
     def record_version(self, build: int, version: int, manifest: ManifestRef) -> Future[None]:
-        """Keep the version for `history_seconds` after the next `2 * RENEWAL_INTERVAL`."""
+        """Keep the version for `history_seconds` after the next `3 * RENEWAL_INTERVAL`."""
         now = time.time()
         with self._lock:
             self._writes = {
@@ -58,7 +58,7 @@ class SubscriptionHistory(SharedObject):
                 if now - started_at < RENEWAL_INTERVAL and not (write.done() and write.exception())
             }
             if (build, version) not in self._writes:
-                arguments = (build, version, manifest, now + self._history_seconds + 2 * RENEWAL_INTERVAL)
+                arguments = (build, version, manifest, now + self._history_seconds + 3 * RENEWAL_INTERVAL)
                 write = self._write_executor.submit(store_version, self._storage.metadata, *arguments)
                 self._writes[build, version] = now, write
             return self._writes[build, version][1]
