@@ -86,6 +86,12 @@ def outcomes(monkeypatch):
     return results
 
 
+def check_queries(reference, connection, queries):
+    comparisons = [compare_query(reference, connection, sql) for sql in queries]
+    checked = [item for item in comparisons if "infinite or NaN" not in item.detail]  # That is refused.
+    assert [str(item) for item in checked if item.verdict is not Verdict.EQUAL] == []
+
+
 def open_gateway(directory, shard_count):
     return ShardedGateway(directory, shard_count) if shard_count else Gateway(directory)
 
@@ -108,10 +114,7 @@ def test_first_groups_are_those_of_postgres(reference, tmp_path, monkeypatch, ou
     with open_gateway(tmp_path, shard_count) as gateway, gateway.connect() as connection:
         for seed in range(2):
             load_orders(gateway, reference, seed)
-            comparisons = [compare_query(reference, connection, sql) for sql in queries]
-            # The gateway refuses a percentile that is NaN.
-            failures = [item for item in comparisons if "infinite or NaN" not in item.detail]
-            assert [str(item) for item in failures if item.verdict is not Verdict.EQUAL] == []
+            check_queries(reference, connection, queries)
     assert sum(outcomes) > len(queries) / 2
 
 
@@ -159,6 +162,14 @@ def test_quantiles_of_large_groups_are_bounded_by_counts(
             assert compare_query(reference, connection, sql).verdict is Verdict.EQUAL
             assert outcomes == [False, True], sql
             outcomes.clear()
+
+
+def test_all_gathered_groups_are_ranked(reference, tmp_path, monkeypatch):
+    monkeypatch.setattr(group_search, "MIN_GATHERED_GROUP_COUNT", 10**9)
+    monkeypatch.setattr("crossfeed.serving.sharding.query._MIN_RANKED_ROW_COUNT", 0)
+    with ShardedGateway(tmp_path, 3) as gateway, gateway.connect() as connection:
+        load_orders(gateway, reference, 0)
+        check_queries(reference, connection, [generate_query(random.Random(index)) for index in range(30)])
 
 
 def test_error_in_a_trailing_group_is_reported(reference, tmp_path, outcomes):

@@ -35,13 +35,20 @@ class _SortKeys(NamedTuple):
     strings: pa.Array | None = None
 
 
+def list_ranked_columns(request: ScanRequest) -> set[int]:
+    """Return the indexes of the columns that `rank_groups` reads."""
+    assert request.top
+    first = request.top.order[0]
+    return {*range(len(request.values)), first.index, first.count_index or 0}
+
+
 def rank_groups(request: ScanRequest, columns: Sequence[pa.Array]) -> Ranking | None:
     """Return None if a sort key has values that cannot be compared here."""
     assert request.top
     row_count, remaining_count = len(columns[0]), request.top.row_count
     groups, group_count = np.arange(row_count), row_count
     if request.kind != "groups":
-        groups, group_count = assign_group_ids_by_hash(columns[: len(request.values)])
+        groups, group_count = number_groups(columns[: len(request.values)])
     if group_count < remaining_count:
         return Ranking(np.ones(row_count, np.bool_), None)
     is_kept, tied = np.zeros(group_count, np.bool_), np.arange(group_count)
@@ -66,6 +73,27 @@ def rank_groups(request: ScanRequest, columns: Sequence[pa.Array]) -> Ranking | 
     return Ranking(is_kept[groups], tuple(threshold)) if threshold else None
 
 
+def number_groups(keys: Sequence[pa.Array]) -> tuple[Indexes, int]:
+    """Like `assign_group_ids_by_hash`. Keys with few combinations index an array, which misses no cache."""
+    numbers, domain_size = np.zeros(len(keys[0]), np.int64), 1
+    for key in keys:
+        key = pc.dictionary_encode(key).indices if is_variable_width(key.type) else key
+        if (
+            pa.types.is_floating(key.type)
+            or (words := encode_words(key)) is None
+            or key.null_count == len(key)
+        ):
+            return assign_group_ids_by_hash(keys)
+        first = int(words.min(where=words != NULL_WORD, initial=MAX_WORD)) - 1  # This stands for NULL.
+        if (domain_size := domain_size * (size := int(words.max()) + 1 - first)) > 4 * len(key):
+            return assign_group_ids_by_hash(keys)
+        numbers *= size
+        numbers += np.maximum(words, first) - first
+    (is_present := np.zeros(domain_size, np.bool_))[numbers] = True
+    counts = np.cumsum(is_present, dtype=np.int32)
+    return np.subtract(counts[numbers], 1, out=numbers), int(counts[-1])
+
+
 def _merge_values(
     request: ScanRequest, columns: Sequence[pa.Array], order: GroupOrder, groups: Indexes, group_count: int
 ) -> _SortKeys:
@@ -75,15 +103,16 @@ def _merge_values(
     call, values = request.get_aggregate(order.index), columns[order.index]
     assert call
     if call.name in ("count", "count_star", "sum") and not request.counts_key(call):
-        terms, is_null = _read_floats(values), add_by_group(get_validity(values)) == 0
+        terms = _read_floats(values)
+        is_null = add_by_group(get_validity(values)) == 0 if values.null_count else np.False_
         if call.is_distinct:  # Each part has the whole group's count.
             (totals := np.empty(group_count))[groups] = terms
             return _bound_floats(totals, totals, is_null, order)
         divisors = 1 if order.count_index is None else add_by_group(_read_floats(columns[order.count_index]))
         divisors = np.maximum(divisors, 1)
-        return _bound_floats(
-            add_by_group(terms) / divisors, add_by_group(abs(terms)) / divisors, is_null, order
-        )
+        totals = add_by_group(terms) / divisors
+        magnitudes = totals if terms.min() >= 0 else add_by_group(abs(terms)) / divisors
+        return _bound_floats(totals, magnitudes, is_null, order)
     if request.kind != "groups":  # Only an extremum differs between the parts. It ignores NULLs.
         parts = _convert_values(values, GroupOrder(order.index, call.name != "min", False))
         np.maximum.at(best := np.full(group_count, parts.low.min()), groups, parts.low)
@@ -108,7 +137,9 @@ def _convert_values(values: pa.Array, order: GroupOrder) -> _SortKeys:
     return _SortKeys(keys, keys, strings)
 
 
-def _bound_floats(values: np.ndarray, magnitudes: np.ndarray, is_null: Mask, order: GroupOrder) -> _SortKeys:
+def _bound_floats(
+    values: np.ndarray, magnitudes: np.ndarray, is_null: Mask | np.bool_, order: GroupOrder
+) -> _SortKeys:
     keys = np.where(is_null, np.inf if order.has_nulls_first else -np.inf, values * _get_sign(order))
     return _SortKeys(keys - _RELATIVE_ERROR * magnitudes, keys + _RELATIVE_ERROR * magnitudes)
 
@@ -124,7 +155,7 @@ def _restore_value(key: np.generic, keys: _SortKeys, order: GroupOrder) -> int |
 
 def _read_floats(values: pa.Array) -> np.ndarray:
     floats = convert_to_floats(values)
-    require(bool((abs(floats) < _MAX_MAGNITUDE).all()))
+    require(bool(floats.min(initial=0) > -_MAX_MAGNITUDE and floats.max(initial=0) < _MAX_MAGNITUDE))
     return floats
 
 

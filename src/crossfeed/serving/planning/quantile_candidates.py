@@ -12,8 +12,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from crossfeed.columnar.hashing import assign_group_ids_by_hash
-from crossfeed.serving.planning.group_ranking import rank_groups
+from crossfeed.serving.planning.group_ranking import number_groups, rank_groups
 from crossfeed.serving.planning.plan import AggregateCall, ScanRequest, TopGroups
 from crossfeed.serving.scan.group_hashes import compute_hashes
 from crossfeed.serving.scan.kernel_aggregates import parse_quantile
@@ -66,7 +65,7 @@ def list_groups(request: ScanRequest, threshold: float, read_groups: GroupReader
     )
     if not (columns := read_groups(_replace_calls(request, *calls))):
         return None
-    groups, group_count = assign_group_ids_by_hash(columns[:key_count])
+    groups, group_count = number_groups(columns[:key_count])
     counts, reached_counts = (
         np.bincount(groups, item.to_numpy(), group_count) for item in columns[key_count:]
     )

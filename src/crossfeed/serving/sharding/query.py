@@ -22,7 +22,7 @@ from crossfeed.serving.planning.carried_values import (
     is_carried,
 )
 from crossfeed.serving.planning.finishing import evaluate_values
-from crossfeed.serving.planning.group_ranking import rank_groups
+from crossfeed.serving.planning.group_ranking import list_ranked_columns, rank_groups
 from crossfeed.serving.planning.placeholders import replace_placeholders
 from crossfeed.serving.planning.plan import (
     CandidateRequest,
@@ -235,14 +235,16 @@ class ShardedQuery(PlanRunner):
         if any(map(request.has_summary, request.aggregates)):
             rows = merge_summaries(request, types, spool, self._context.database.query_limits.memory_bytes)
         elif request.top and self._fits_in_memory(spool):
-            rows = spool.read_table().combine_chunks()
+            rows = spool.read_table()
         else:
             return spool.small_table
         if request.top and self.shortcuts.searches_top_groups and len(rows) > _MIN_RANKED_ROW_COUNT:
-            columns = _restore_columns(rows, types)
-            if columns and (ranking := rank_groups(request, columns)):
-                return rows.filter(ranking.is_kept)
-        return rows
+            indexes = sorted(list_ranked_columns(request))
+            if arrays := _restore_columns(rows.select(indexes), types):
+                columns = dict(zip(indexes, arrays, strict=True))
+                ranking = rank_groups(request, list(map(columns.get, range(len(types)))))
+                rows = rows.filter(ranking.is_kept) if ranking else rows
+        return rows.combine_chunks()
 
     def _gather_fragment(
         self,
@@ -308,4 +310,6 @@ def _restore_types(types: Sequence[str]) -> list[Value]:
 
 
 def _restore_columns(rows: pa.Table, types: Sequence[str]) -> list[pa.Array] | None:
-    return evaluate_values(_restore_types(types), combine_batches(rows.to_batches(), rows.schema))
+    """`rows` has any of the columns of a result with `types`."""
+    values = [value for index, value in enumerate(_restore_types(types)) if f"c{index}" in rows.column_names]
+    return evaluate_values(values, combine_batches(rows.to_batches(), rows.schema))
