@@ -1,5 +1,6 @@
 """Maintained results and rollups against plain scans and DuckDB, while facts and dimensions change."""
 
+import contextlib
 import random
 from collections import Counter
 
@@ -11,6 +12,7 @@ from crossfeed.model.plan import InputColumn
 from crossfeed.model.stored_view import StoredView
 from crossfeed.serving.maintained.results import MaintainedScan
 from crossfeed.serving.scan.deltas import compute_delta
+from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.requests import Aggregate, Call
 from crossfeed.serving.scan.rows import RowStream
 from crossfeed.serving.scan.scan import Scan
@@ -182,10 +184,10 @@ def test_change_log_updates_results_between_any_versions_that_it_covers(context,
             version = generator.choice(versions[-8:]) if generator.random() < 0.2 else table.version
             conditions, keys, aggregates = scans[index]
             maintained = MaintainedScan(Scan(table.context, version, conditions), keys, aggregates, False)
-            if (
-                index in repeats
-                and (actual := repeats[index].aggregate_rows(version, lambda: None)) is not None
-            ):
+            actual = None
+            with contextlib.suppress(UnsupportedError):
+                actual = repeats[index].aggregate_rows(version, lambda: None) if index in repeats else None
+            if actual is not None:
                 repeat_count += 1
             else:
                 actual = maintained.aggregate_rows()

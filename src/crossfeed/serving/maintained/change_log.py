@@ -58,6 +58,7 @@ _MIN_CELL_LIMIT, _MAX_CELL_LIMIT, _ROWS_PER_CELL = 2_000_000, 6_000_000, 32
 """Queries wait for a term, which takes about 60 ns for each row and column, so its size has a limit too."""
 _MAX_PENDING_VERSION_COUNT = 32
 _MERGED_SEGMENT_COUNT = 8
+_INITIAL_USE_COUNT = 1000  # Otherwise the newest rows, which all results will read, would be evicted first.
 _MAX_DICTIONARY_LENGTH, _MAX_DICTIONARY_BYTES = 2**17, 8 << 20
 _logger = logging.getLogger(__name__)
 
@@ -307,6 +308,8 @@ class _VersionAppender:
         for start in range(0, sum(lengths), MAX_SEGMENT_ROW_COUNT):
             end = min(start + MAX_SEGMENT_ROW_COUNT, sum(lengths))
             chunks = {index: build_chunk(self._buffers, words[start:end]) for index, words in columns.items()}
+            for chunk in chunks.values():
+                chunk.buffer.use_count = _INITIAL_USE_COUNT
             byte_count = sum(chunk.buffer.size for chunk in chunks.values())
             yield LogSegment(first_sequence, last_sequence, level, end - start, byte_count, chunks)
 

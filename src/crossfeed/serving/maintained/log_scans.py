@@ -12,7 +12,6 @@ from crossfeed.serving.maintained.logged_rows import IS_REMOVED, bind_to_log
 from crossfeed.serving.maintained.multisets import Multisets, find_extrema
 from crossfeed.serving.maintained.rollups import restrict_words
 from crossfeed.serving.scan.evaluation import list_columns
-from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.requests import Aggregate, Value
 from crossfeed.serving.store.sharing import wait_for_owner
@@ -58,7 +57,7 @@ class LogScan:
     ) -> tuple[Combination, int] | None:
         """Return `base`, which is of the version `sequence`, at `version`, and how many rows that has read.
 
-        Return None if the log lacks those rows, or if they are too many.
+        Return None if the log lacks those rows, or if they are too many. Raises UnsupportedError.
         """
         if not (log := version.results and version.results.change_log) or version.view != self._view:
             return None
@@ -69,16 +68,13 @@ class LogScan:
             return None
         if not (segments := rows.list_segments(self.columns, *sequences)):
             return Combination(base, np.zeros(0, np.bool_)), 0
-        try:
-            plan = rows.plan_scan(
-                self._context, segments, self._conditions, sequences, self._row_count, check_canceled
-            )
-            plan = restrict_words(plan, *self._word_range) if self._word_range else plan
-            if plan.max_row_count * ROWS_PER_LOGGED_ROW > self._row_count:
-                return None
-            groups = scan_groups(plan, self._keys, self._logged_measures)
-        except UnsupportedError:
+        plan = rows.plan_scan(
+            self._context, segments, self._conditions, sequences, self._row_count, check_canceled
+        )
+        plan = restrict_words(plan, *self._word_range) if self._word_range else plan
+        if plan.max_row_count * ROWS_PER_LOGGED_ROW > self._row_count:
             return None
+        groups = scan_groups(plan, self._keys, self._logged_measures)
         is_removed = groups.keys[:, -1] == (sequence < version.sequence)
         indexes = range(len(self._keys) - 1), range(len(self._measures))
         added, removed = (

@@ -77,7 +77,7 @@ class Request(NamedTuple):
 class StoredResult(NamedTuple):
     """`data` is opaque, and is the result at the version `sequence`, of a scan that reads `columns`.
 
-    It `needs_pin` if the change log has failed to update it.
+    It `needs_pin` if the kernel cannot run its scan on the change log.
     """
 
     entry_key: Hashable

@@ -84,6 +84,7 @@ class MaintainedScan:
         self.repeated_scan: repeats.RepeatedScan | None = None
         self._uses_change_log = uses_change_log
         self._needs_pin = not uses_change_log
+        self._is_repeatable = uses_change_log
         self._reused_result: StoredResult | None = None
         self._scan = scan
         self._keys = tuple(keys)
@@ -159,7 +160,7 @@ class MaintainedScan:
             if (updated := self._update_groups(definition, advice.result)) is not None:
                 self.method = "aggregated from a maintained result"
                 add_usage(Method.MAINTAINED_RESULT)
-                self._reused_result = None if self._needs_pin else updated
+                self._reused_result = updated if self._is_repeatable else None
                 return updated.data[0]
         elif advice.request_index is None:
             return None
@@ -201,10 +202,13 @@ class MaintainedScan:
         groups = use.select_groups(result.data[0], keys, measures)
         if not distance:
             return groups
-        update = LogScan(use.plan, use.scan_keys, use.measures, use.covered_range).update_groups(
-            groups, result.sequence, self._version, use.plan.check_canceled
-        )
-        return update[0].groups if update else None
+        with suppress(UnsupportedError):
+            log_scan = LogScan(use.plan, use.scan_keys, use.measures, use.covered_range)
+            if update := log_scan.update_groups(
+                groups, result.sequence, self._version, use.plan.check_canceled
+            ):
+                return update[0].groups
+        return None
 
     def _update_groups(self, definition: _Definition, result: StoredResult) -> StoredResult | None:
         """Return `result` at this version, or None if a scan is faster."""
@@ -212,10 +216,13 @@ class MaintainedScan:
             return result
         update = None
         if self._uses_change_log:
-            update = LogScan(*definition).update_groups(
-                result.data[0], result.sequence, self._version, definition.plan.check_canceled
-            )
-        self._needs_pin = update is None
+            try:
+                update = LogScan(*definition).update_groups(
+                    result.data[0], result.sequence, self._version, definition.plan.check_canceled
+                )
+            except UnsupportedError:
+                self._needs_pin = True
+        self._is_repeatable = update is not None
         if not (update := update or self._apply_pinned_delta(definition, result)):
             return None
         (groups, is_stale), row_count = update

@@ -320,6 +320,9 @@ class FactTable:
                 )
             )
             chunks = build_chunks(self._buffers, values, keys)
+            # Until there are queries, plain strings are evicted first, and the sort column last.
+            for index, chunk in enumerate(chunks):
+                chunk.buffer.use_count += isinstance(chunk, WordChunk) + (index == self._sort_index)
             yield _BuiltRows(chunks, part, hash_row_keys(keys))
 
     def _add_segment(self, built: _BuiltRows) -> Indexes:
@@ -353,6 +356,8 @@ class FactTable:
         addresses = np.concatenate([item.first_address + np.arange(item.row_count) for item in segments])
         is_live = np.concatenate(list(map(self._bitmaps.current.get_live_mask, segments)))
         for built in self._build_rows(columns, np.flatnonzero(is_live), thread_count):
+            for index, chunk in enumerate(built.chunks):
+                chunk.buffer.use_count = max(item.chunks[index].buffer.use_count for item in segments)
             new_addresses = self._add_segment(built)
             if self.key_index:
                 self.key_index.move_rows(built.hashes, addresses.take(built.rows), new_addresses)
