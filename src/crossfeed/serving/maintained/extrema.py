@@ -10,7 +10,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from crossfeed.columnar.arrays import Mask
+from crossfeed.columnar.arrays import Mask, sort_unique
 from crossfeed.serving.maintained.groups import Groups, locate_groups, replace_columns, scan_groups
 from crossfeed.serving.maintained.multisets import Multisets
 from crossfeed.serving.scan.membership import build_member_test
@@ -39,7 +39,7 @@ def recompute_extrema(
     rows, filters = np.flatnonzero(np.any([_find_lost_extrema(groups, i) for i in indexes], 0)), []
     # These filters keep the groups whose keys each occur in a stale group, with all of their rows.
     for index, key in enumerate(keys):
-        words = np.unique(groups.keys[rows, index])
+        words = sort_unique(groups.keys[rows, index])
         values = words[words != NULL_WORD]
         with suppress(UnsupportedError):
             dictionary = groups.encodings[index].dictionary
