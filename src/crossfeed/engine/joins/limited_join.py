@@ -19,7 +19,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, compare_arrays, find_members, normalize_key
+from crossfeed.columnar.arrays import Indexes, compare_arrays, find_members, normalize_key, sort_unique
 from crossfeed.columnar.hashing import hash_columns
 from crossfeed.columnar.indexed_table import NO_SLOTS
 from crossfeed.engine.expressions import ExpressionEvaluator
@@ -101,7 +101,7 @@ class LimitedJoin:
             matched.append(slots[self._driver.find_admitted(slots)])
         if count + sum(map(len, matched)) <= length:
             return [LeftBatch(entries, left.deleted, self._driver.added, None)]
-        slots = np.unique(np.concatenate(matched))
+        slots = sort_unique(np.concatenate(matched))
         cuts = np.sort(np.concatenate([*changed, slots]))[length::length]
 
         def split_values(values: Indexes, left_slots: Indexes) -> list[Indexes]:
@@ -119,17 +119,19 @@ class LimitedJoin:
         self._lineage.relation.delete_slots(self._lineage.find_entries(0, batch.deleted))
         self._lineage.relation.delete_slots(deleted := batch.deleted_entries)
         deleted = deleted[self._lineage.read_truncation_flags(deleted)]
-        truncated = np.unique(self._lineage.read_unchanged_rows(deleted)[0])
+        truncated = sort_unique(self._lineage.read_unchanged_rows(deleted)[0])
         new = self._select_first_results(self._iterate_added_matches(truncated, batch.matched))
-        left_slots = np.union1d(new[0], truncated)
+        left_slots = sort_unique(np.append(new[0], truncated))
         entries = self._lineage.find_entries(0, left_slots)
         stored = self._lineage.read_unchanged_rows(entries)
         was_truncated = self._lineage.read_truncation_flags(entries)
-        truncated = np.union1d(truncated, stored[0][was_truncated])
+        truncated = sort_unique(np.append(truncated, stored[0][was_truncated]))
         self._is_truncated[truncated] = True
 
         prefixes = self._merge_prefixes(stored, new, truncated)
-        too_short = np.setdiff1d(truncated, prefixes[0][compute_ranks(prefixes[0]) == self._limit - 1])
+        too_short = truncated[
+            ~find_members(truncated, prefixes[0][compute_ranks(prefixes[0]) == self._limit - 1])
+        ]
         self._is_truncated[too_short] = False
         incomplete = np.append(too_short, batch.added)
         prefixes = concatenate_tuples(
@@ -154,10 +156,10 @@ class LimitedJoin:
         `shortened` has left slots of truncated prefixes. Empty ones are skipped, since they are joined again.
         """
         remaining = self._lineage.read_unchanged_rows(self._lineage.find_entries(0, shortened))[0]
-        skipped = np.setdiff1d(shortened, remaining)
+        skipped = shortened[~find_members(shortened, remaining)]
         left, right = self._reader.left_indexes[1], self._reader.right_indexes[1]
         if matched is not None:
-            matched = np.setdiff1d(matched, skipped, assume_unique=True)
+            matched = matched[~find_members(matched, skipped)]
             for rows, slots in right.iterate_matches(left.read_keys(matched), AFTER_STEP & ~UNCHANGED):
                 yield [matched[rows], slots]
             return

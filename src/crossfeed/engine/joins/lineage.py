@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays
+from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays, sort_unique
 from crossfeed.engine.joins.tuples import TupleReader, Tuples, take_tuples
 from crossfeed.engine.relations.layout import list_conditional_inputs
 from crossfeed.engine.relations.relation import BEFORE_STEP, UNCHANGED, Relation
@@ -72,7 +72,7 @@ class Lineage:
     def delete_tuples(self, candidates: Tuples) -> None:
         """Delete those of `candidates` that exist. A candidate may repeat."""
         _, slots = self._find_tuples(candidates)
-        self.relation.delete_slots(np.unique(slots) if self._has_join_condition else slots)
+        self.relation.delete_slots(sort_unique(slots) if self._has_join_condition else slots)
 
     def select_new_tuples(self, tuples: Tuples) -> Tuples:
         """If a join's condition has changed its result, a tuple that it now pads may be padded already."""

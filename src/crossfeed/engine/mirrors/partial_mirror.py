@@ -24,7 +24,15 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays, find_distinct_rows, get_array, get_arrays
+from crossfeed.columnar.arrays import (
+    Indexes,
+    Mask,
+    compare_arrays,
+    find_distinct_rows,
+    find_members,
+    get_array,
+    get_arrays,
+)
 from crossfeed.columnar.collapse import collapse_changes
 from crossfeed.columnar.hashing import compute_partitions, hash_columns
 from crossfeed.engine.distribution.routing import ALL_RANGES, Channel, Delivery, Received, Router
@@ -137,9 +145,8 @@ class PartialResolver:
         hot_keys = hot_keys_by_relation.get(semijoin.relation, NO_HOT_KEYS) if semijoin else NO_HOT_KEYS
         if access.evicted:
             slots = self._relation.list_slots(access.evicted, UNCHANGED)
-            yield from self._evict_rows(
-                np.setdiff1d(slots, np.concatenate([slots[:0], *changed_slots])), coverage, hot_keys
-            )
+            is_changed = find_members(slots, np.concatenate([slots[:0], *changed_slots]))
+            yield from self._evict_rows(slots[~is_changed], coverage, hot_keys)
         if coverage:
             missing_keys, probe_count = coverage.find_missing_keys()
             requests.append(((_JOIN_KEYS, _ALL_SHARDS), missing_keys))

@@ -16,6 +16,7 @@ from crossfeed.columnar.arrays import (
     expand_ranges,
     get_arrays,
     normalize_key,
+    sort_unique,
     split_by_value,
 )
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
@@ -154,7 +155,7 @@ class QuantileOperator(GroupSummaryOperator):
         rows, stored = self.relation.probe(_HASH_INDEX, [hashes], UNCHANGED)
         pairs = zip(keys, self.relation.read_columns(self._output_names[: len(keys)], stored), strict=True)
         masks = [compare_arrays(normalize_key(new), normalize_key(old), rows) for new, old in pairs]
-        return np.unique(stored[np.logical_and.reduce(masks)])
+        return sort_unique(stored[np.logical_and.reduce(masks)])
 
     def _read_keys(self, slots: Indexes) -> KeyColumns:
         *keys, values = self._input.read_columns([*self._group_names, *self._argument_names], slots)
