@@ -71,6 +71,6 @@ The alternative was to queue whole steps in the worker. But a step's row ids and
 
 ## What stands in the way
 
-A view still costs 5 to 6 ms in each step on that machine, and large steps gained nothing that the noise does not hide. Reading records is 18% of a large step, index probes 8%, and compression 10%, and no single call site has over 3%.
+A view still costs 5 to 6 ms in each step on that machine, and large steps gained about 5% in two quieter pairs of runs. At 10M orders, one run of `twenty` took 6.9 µs for a change, against a target of 6. Reading records is 18% of a large step, index probes 8%, and compression 10%, and no single call site has over 3%.
 Fusing hashing, comparing and decoding into kernels over all columns would save about a tenth. A large factor needs one compiled loop for each stage, or a lower view's delta in place of its inlined joins.
 A DuckDB query still costs 1 to 2 ms for each view that has an interval, `substring`, `concat`, `hash` or `TRY`.
