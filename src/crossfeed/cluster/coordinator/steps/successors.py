@@ -12,7 +12,7 @@ from crossfeed.storage.group_record import Building, GroupRecord
 
 _MIN_CHAIN_LENGTH = 4
 """The versions in a row after which a chain ends, if a range must move or a replica must be loaded."""
-_MAX_LOG_CHAIN_SECONDS, _MAX_CHUNK_CHAIN_SECONDS = 2.0, 30.0
+_MAX_LOG_CHAIN_SECONDS, _MAX_CHUNK_CHAIN_SECONDS = 2.0, 120.0
 
 
 class SuccessorPlanner:
