@@ -57,11 +57,24 @@ Other work kept the machine's load average between 80 and 200 on 32 cores, so no
 | The fault test with six views in a group, and four query nodes | Twice it injected no fault, because the lag never fell below 3 s. A step took a worker 0.11 s of CPU and 0.8 s of wall time. Its 189 samples were exact, and all reads had common positions |
 | Objects that a gateway reads for one commit of 8 views | 2, where each view made its own 2 requests in turn before `storage/shared_reads.py` |
 
-**Groups are not the default.** That waits for three measurements on an idle machine: the others' lag while a view is added, the one-view benchmark against the last release, and the fault matrix with `--group`.
-The intended rule: views that read a common view, or one table of a million rows, are related. A view stays in its default group for good, so a view that links two groups joins one and moves no other.
+## Groups by default
 
-The commits 71895ac7 and dc8c70b4 of main's history implement that rule, and are not in the tree. Before they are cherry-picked, `_plan_default_groups` and `assign_groups` must skip unpublished builds with
-`is_isolated`, or a view that has left its group after a failure would return at once.
+Views that read a common view, or one table of a million rows, are related. A view stays in its default group for good, so a view that links two groups joins one and moves no other. A view that has
+run alone is rebuilt once from its mirrors. Starting every view as a group of one would avoid that, but would move the main job to a path with a cursor for each table.
+
+| Check before the change | Result |
+|---|---|
+| Seven layered views without `group`: a fact table against its rollup | Equal in 200 of 200 reads |
+| A change that one mirror cannot apply | Stops only its readers. The known issue was older than the isolation of failed views |
+| `crossfeed.errors` | Listed the cells of other views' columns. Each plan now names those that it reads |
+| A view is added to 5M rows, and edited, at a load average of 130 | The others' maximum lag was 1.3 and 2.2 s in one run, and 1.2 and 1.1 s in another |
+| Layered views of format 2, whose source files are deleted | Join one group |
+| A fan-out in one view | Stopped the group for 17 s, which led to [slices](sliced-fan-outs.md) |
+
+**Selective views defeated the group.** In `benchmarks/group_lag.py` each of 200 views reads a tenth of its tables, so each chose partial mirrors of its own: 900 mirrors, of which 7 views had loaded after 80 s. A table is now mirrored in full
+once its partial mirrors together cost a scan. All 200 then loaded in 25 s. Planning them still takes 0.3 s a view.
+
+With 200 views the workers are the limit, not the coordinator (0.15 cores): two starved workers fell 20 s behind 10,000 changes/s. No idle machine has run it.
 
 ## Wrong guesses
 

@@ -2,6 +2,8 @@
 
 > Superseded in part by [the restore from objects](restore-from-objects.md).
 
+> Superseded in part by [Overlapping steps](../cluster/overlapping-steps.md), for the size of records, and by [sliced fan-outs](../cluster/sliced-fan-outs.md).
+
 > Superseded in part by [Groups](../cluster/groups.md), which has what was built: mirror sets in place of mirror phases, no state in nodes, and no migration step. The output phases and their invariants are as below.
 
 This is the design from before the coordinator's part was written. The options were compared by reasoning, apart from [the fill](../engine/groups-fill-in-place.md).
