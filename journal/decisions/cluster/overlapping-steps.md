@@ -3,7 +3,7 @@
 ## Problem
 
 [At full size](../testing/where-the-time-goes.md) the backfill's join took 255 s against 70 s of CPU time. Reading, two hops of exchange, joining and writing followed each other, and 0.37 s passed between
-steps, mostly to read 500 chunk headers and to commit. A live version cost the coordinator 31 ms of CPU in its commit alone.
+steps, in which the coordinator had to read about 500 chunk headers and to commit. A live version cost the coordinator 31 ms of CPU in its commit alone.
 
 ## The backfill
 
@@ -56,7 +56,7 @@ run each on a busy machine. A slower run has more reports for each version, whic
 | 244, 128, 20, 4 | No result in 90 s | 3.8; 126 | 37 kB |
 | 4, 16, 200, 30 | 2.5; 80 | 4.2; 48 | 24 kB; 7 kB |
 
-So a worker costs about 0.06 ms a version, and a shard 0.2 ms, of which over half is the receipt of its report. What changed, with its share in a profile before:
+So a worker costs about 0.06 ms a version, and a shard 0.2 ms, of which about half is the receipt of its report. What changed, with its share in a profile before:
 
 - **Reports were 70% with 200 views,** mostly to merge each view's cursors from its tables. Equal cursors are now recognized by one comparison, and a periodic report is skipped after a commit's.
 - **Cursors were repeated** for each table in the record, and for each view in the served record and the reports: 0.7 MB a version for 20 views of 244 shards. `storage/packed_records.py` encodes each distinct run once. The packed form has its own tag, since a
