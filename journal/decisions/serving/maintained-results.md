@@ -1,5 +1,7 @@
 # Maintained results and rollups
 
+> Superseded in part by [the change log](change-log.md).
+
 ## Problem
 
 At 100 million rows a query of the fair mix cost 103 ms of CPU, of which 91 were scans. The tenth of the queries that read all

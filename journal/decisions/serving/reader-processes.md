@@ -1,5 +1,7 @@
 # One writer process and many readers
 
+> Superseded in part by [stalls and overload](stalls-and-overload.md).
+
 ## Problem
 
 One interpreter applied versions and answered all queries. With 300 analysts of the dashboards mix on 40M orders, the median

@@ -200,6 +200,21 @@ def test_extremum_of_many_rows_is_scanned_again_only_when_all_are_removed(gatewa
     assert (maxima, len(scans)) == ([96, 96, 96, 96, 95], 2)
 
 
+@pytest.mark.parametrize(("function", "row_ids"), [("max", range(19_999, 19_000, -1)), ("min", range(999))])
+def test_lost_extremum_is_replaced_by_a_near_one_or_a_distant_one(gateway, function, row_ids):
+    sql = (
+        f"SELECT kind, {function}(id) FROM events WHERE quantity >= 0 AND id % 400 < 9 GROUP BY 1 ORDER BY 1"
+    )
+    remaining_ids = [row_id for row_id in row_ids if row_id % 400 < 9]
+    with gateway.connect() as connection:
+        warm_up(gateway, connection, sql)
+        for _ in range(12):
+            replace_row(gateway, remaining_ids.pop(0), "-1 AS quantity")
+            expected_rows = [(kind, next(i for i in remaining_ids if i % 3 == kind)) for kind in range(3)]
+            assert connection.execute(sql).fetchall() == expected_rows
+        assert "from a maintained result" in explain_scan(connection, sql)
+
+
 def test_repeat_is_not_planned_again(gateway, monkeypatch):
     sql = "SELECT sum(quantity) FROM events WHERE kind = 1"
     with gateway.connect() as connection:
