@@ -28,7 +28,7 @@ from crossfeed.model.errors import TransientError
 from crossfeed.storage.metadata_store import MAX_TRANSACTION_KEY_COUNT, MetadataStore
 
 _MAX_COMMIT_INTERVAL, _COMMITS_PER_VERSION = 0.02, 10
-_MAX_BATCHES_PER_SECOND = 2000
+_MAX_BATCHES_PER_SECOND = 1250
 """More would take most of the coordinator's interpreter (journal/decisions/cluster/capture-records.md)."""
 _THREAD_COUNT = 8
 _RETRY_DELAY = 0.1
