@@ -5,6 +5,7 @@ coordinator, its own lease and its own threads. Every process counts its request
 """
 
 import asyncio
+import logging
 import os
 import sys
 import time
@@ -139,6 +140,7 @@ if __name__ == "__main__":
     registry._CONNECTOR_CLASSES["mysql"] = "__main__:GeneratedSource"
     count_object_requests()
     if sys.argv[1] == "captures":
+        logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
         asyncio.run(run_captures(Path(sys.argv[2]), list(map(int, sys.argv[3:]))))
     else:
         from crossfeed.cli.main import main

@@ -65,3 +65,28 @@ The other polls were left: those of the coordinator, the exporter and a gateway 
 - Each capture merged the tables of all shards whenever a view had a new version. That was 44% of its interpreter time during a start with 244 shards. It now does so when the catalog changes.
 - Not fixed: the record of a source without slots has 5 bytes for each of its shards, which makes a key 1.5 times as costly at 300 shards.
 
+## Measurements, and the limit that stays
+
+All are single runs on a shared machine with a load average of 50 to 70, whose host took a quarter or more of the CPU time. So the costs are upper bounds, and the lags only comparable with each other.
+
+`benchmarks/capture_records.py`, with the renewals of leases:
+
+| Shards | Batch (s) | Batches/s | Transactions/s | Coordinator's cores | etcd's cores | Registration p50, p99 (s) |
+|---|---|---|---|---|---|---|
+| 244 | 0.2 | 1,220 | 49 | 0.56 | 0.61 | 0.03, 0.08 |
+| 452 | 0.23 | 2,000 | 61 | Saturated | Saturated | 1.7, 3.6 |
+| 1,000 | 0.8 | 1,250 | 57 | 0.95, with 1,000 handshakes | 0.79 | 0.08, 0.55 |
+
+`benchmarks/control_plane.py --shards 126 --workers 2`, alternately:
+
+| Version | etcd: transactions/s, cores | Object writes/s | Versions/s | Lag p50 (s) |
+|---|---|---|---|---|
+| Before | 238 and 248; 1.0 and 1.1 | 163, 173 | 4.5, 4.9 | 0.80, 0.66 |
+| Batches of 0.2 s | 20 to 39; 0.33 to 0.48 | 293 to 519 | 1.0 to 1.9 | 1.64, 1.43, 2.09 |
+| Batches limited by the workers, here to 0.63 s | 55; 0.44 | 214 | 4.7 | 0.65 |
+
+**Shorter batches doubled the lag there.** I had counted etcd's and the bucket's requests, and not the workers': each segment costs one about 1.5 ms, and a longer version then has more segments. So the coordinator's reply has its
+range count, and all shards write at most 50 batches a second for each range. The upper limit of 1,250 is the coordinator's: about 0.4 ms for each batch, in the interpreter that also runs the versions, of which two thirds is asyncio's
+handling of one request and its reply. So batches still lengthen above 250 shards, eight times less than before. To remove that, several processes must share the relay, or a host's shards must share one message.
+
+Neither the full size nor many workers have been measured with this change.

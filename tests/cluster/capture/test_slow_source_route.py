@@ -44,7 +44,7 @@ def test_lease_leaves_a_capture_with_a_slow_route_to_its_source(cluster):
 @pytest.mark.parametrize(("silent_seconds", "is_behind"), [(0, False), (4000, True)])
 def test_session_that_returns_no_batch_makes_its_lease_probe_the_route(silent_seconds, is_behind):
     capture = MagicMock(_last_success_at=time.monotonic() - silent_seconds)
-    capture._config.cluster.version_interval_seconds = 3600
+    capture._batch_duration = 3600
     capture._has_stopped.wait.side_effect = [False, True]
     ActiveCapture._report_waits(capture)
     calls = capture._lease.report_progress.call_args_list

@@ -11,7 +11,8 @@ from crossfeed.cluster.capture.retention import assign_next_writer
 from crossfeed.cluster.coordinator.nodes.capture_service import CaptureService, SilenceDetector
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.transport.messages import CaptureReport, ReadViews, RecordStored, RegisterBatch
-from crossfeed.cluster.transport.record_relay import request_swap
+from crossfeed.cluster.transport.record_relay import get_batch_duration, request_swap
+from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import FencedError, TransientError
 from crossfeed.storage.metadata_store import MAX_TRANSACTION_KEY_COUNT, SqliteMetadataStore
 from crossfeed.storage.owned_record import OwnedRecord, read_record
@@ -96,7 +97,7 @@ def test_deposed_capture_registers_nothing_and_blocks_no_other_shard(metadata):
     deposed, other, coordinator = Capture(metadata), Capture(metadata, 1), Coordinator(metadata)
     successor, requests = Capture(metadata), [deposed.build_request(), other.build_request()]
     replies = coordinator.handle_messages(*requests)
-    assert replies == [RecordStored(None), RecordStored(metadata.get(other.shard_id.key).revision)]
+    assert [reply.revision for reply in replies] == [None, metadata.get(other.shard_id.key).revision]
     assert coordinator.get_sequences() == {1: 1}
     with pytest.raises(FencedError):
         deposed.record.finish_relayed_write(requests[0].report.record, None)
@@ -136,7 +137,7 @@ def test_request_that_a_paused_coordinator_handles_late_has_no_effect(metadata):
     late_request = capture.build_request()
     capture.record.finish_relayed_write(late_request.report.record, None)
     capture.record.write(capture.build_request().report.record)
-    assert Coordinator(metadata).handle_messages(late_request) == [RecordStored(None)]
+    assert Coordinator(metadata).handle_messages(late_request)[0].revision is None
     assert read_stored(metadata, capture).log.next_sequence == 2
 
 
@@ -178,3 +179,15 @@ def test_standby_is_told_of_a_silence_unless_most_shards_are_silent(silent_count
         return [shard for shard, wait in enumerate(waits) if wait.done()]
 
     assert asyncio.run(list_lost_shards()) == list(range(expected_count))
+
+
+@pytest.mark.parametrize(
+    ("shard_count", "range_count", "expected"),
+    [(40, 1, 0.2), (126, 2, 0.63), (244, 128, 0.2), (1000, 300, 0.8)],
+)
+def test_batches_lengthen_only_beyond_the_capacity_of_their_readers(shard_count, range_count, expected):
+    source = {"type": "postgres", "urls": [f"postgresql://host/db{index}" for index in range(shard_count)]}
+    config = Config(
+        storage={"url": "data"}, sources={"erp": source}, views={"ids": {"sql": "FROM erp.orders"}}
+    )
+    assert get_batch_duration(config, range_count) == pytest.approx(expected)

@@ -189,6 +189,10 @@ class ActiveCapture:
         is_lost = time.monotonic() - self._state_unreadable_since > _UNREADABLE_STATE_TIMEOUT
         self._handle_error(LogGapError(error.message) if is_lost else error, views)
 
+    @property
+    def _batch_duration(self) -> float:
+        return get_batch_duration(self._config, self._coordinator.range_count)
+
     def _get_generation(self) -> int:
         record = self._record.value
         return record.checkpoint.position.generation if record.checkpoint else record.first_generation
@@ -253,7 +257,7 @@ class ActiveCapture:
             while True:
                 self._lease.check()
                 session.previous_url_digests = frozenset(self._previous_logs.list_previous_urls(self._source))
-                session.capture_batch(get_batch_duration(self._config), views)
+                session.capture_batch(self._batch_duration, views)
                 if probe := session.last_probe:  # The batch shows that the probed server has this log.
                     self._heads.add_observation(probe[0], HeadRead(*probe[1]))
                 self._reset_backoff_if_repaired()
@@ -389,7 +393,7 @@ class ActiveCapture:
 
     def _report_progress(self, complete_at: float) -> None:
         self._complete_at, self._last_success_at = complete_at, time.monotonic()
-        max_lag = _MAX_HEALTHY_LAG + self._config.cluster.version_interval_seconds
+        max_lag = _MAX_HEALTHY_LAG + self._batch_duration
         self._lease.report_progress(is_behind=self._node.clock.get_time() - complete_at > max_lag)
         with self._report_lock:
             if self._is_reported:
@@ -447,7 +451,7 @@ class ActiveCapture:
         while not self._has_stopped.wait(_WAIT_POLL_INTERVAL):
             session = self._lookups.session
             silent_seconds = time.monotonic() - self._last_success_at
-            if session and silent_seconds > _MAX_HEALTHY_LAG + self._config.cluster.version_interval_seconds:
+            if session and silent_seconds > _MAX_HEALTHY_LAG + self._batch_duration:
                 self._lease.report_progress(is_behind=True)  # A standby may have a route to the source.
             error = session.background_error if session else None
             if isinstance(error, TransientError) and not self._errors.message:

@@ -44,6 +44,7 @@ class CoordinatorClient:
 
     def __init__(self, node: Node, shard_id: ShardId, handler: Handler) -> None:
         self.link = CoordinatorLink(node, handler, self._create_hello)
+        self.range_count = 0
         self._config = node.config
         self._shard_id = shard_id
         self._loop = asyncio.get_running_loop()
@@ -59,7 +60,12 @@ class CoordinatorClient:
     def register_batch(self, report: CaptureReport) -> int | None:
         """Return the revision with which the coordinator has stored and adopted `report`, or None."""
         retry_seconds = _DIRECT_WRITE_INTERVAL * (self._config.polling_scale - 1)
-        send_request = partial(self._send_request, RegisterBatch(report), RecordStored, _REGISTRATION_TIMEOUT)
+
+        def send_request() -> RecordStored:
+            reply = self._send_request(RegisterBatch(report), RecordStored, _REGISTRATION_TIMEOUT)
+            self.range_count = reply.range_count
+            return reply
+
         if revision := request_swap(send_request, retry_seconds):
             self._remember_report(replace(report, revision=revision))
         return revision

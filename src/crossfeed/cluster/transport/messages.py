@@ -152,9 +152,10 @@ class RenewLease(_Message, frozen=True):
 
 
 class RecordStored(_Message, frozen=True):
-    """`revision` is None after a conflict."""
+    """`revision` is None after a conflict. `range_count` bounds how many batches the workers can read."""
 
     revision: int | None
+    range_count: int = 0
 
 
 class CaptureHeartbeat(_Message, frozen=True):

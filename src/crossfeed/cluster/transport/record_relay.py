@@ -28,8 +28,9 @@ from crossfeed.model.errors import TransientError
 from crossfeed.storage.metadata_store import MAX_TRANSACTION_KEY_COUNT, MetadataStore
 
 _MAX_COMMIT_INTERVAL, _COMMITS_PER_VERSION = 0.02, 10
-_MAX_BATCHES_PER_SECOND = 1250
-"""More would take most of the coordinator's interpreter (journal/decisions/cluster/capture-records.md)."""
+_MIN_BATCH_RATE, _BATCH_RATE_PER_RANGE, _MAX_BATCH_RATE = 200, 50, 1250
+"""Of all shards, in batches a second. Each costs a worker about 1.5 ms, and the coordinator 0.4 ms
+(journal/decisions/cluster/capture-records.md)."""
 _THREAD_COUNT = 8
 _RETRY_DELAY = 0.1
 
@@ -100,9 +101,12 @@ class RecordRelay:
         return revisions
 
 
-def get_batch_duration(config: Config) -> float:
+def get_batch_duration(config: Config, range_count: int) -> float:
+    """`range_count` is the coordinator's, or 0 if that is not known."""
+    interval = config.cluster.version_interval_seconds
     shard_count = sum(len(source.urls) for source in config.sources.values())
-    return max(config.cluster.version_interval_seconds, shard_count / _MAX_BATCHES_PER_SECOND)
+    rate = min(max(_MIN_BATCH_RATE, _BATCH_RATE_PER_RANGE * range_count), _MAX_BATCH_RATE)
+    return max(interval, shard_count / rate) if config.polling_scale > 1 else interval
 
 
 def request_swap(send_request: Callable[[], RecordStored], retry_seconds: float) -> int | None:

@@ -88,7 +88,7 @@ class CaptureService:
                     known = membership.captures.get(report.shard_id)
                     if known is None or known.revision < revision:  # After a timeout, capture has gone on.
                         self._add_report(membership, connection, replace(report, revision=revision))
-                return RecordStored(revision)
+                return RecordStored(revision, membership.range_count)
             case RenewLease(shard_id, expected_revision, lease):
                 key = get_capture_lease_key(shard_id)
                 return RecordStored(await self._records.compare_and_swap(key, expected_revision, lease))
