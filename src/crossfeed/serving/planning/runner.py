@@ -162,7 +162,7 @@ class PlanRunner(ABC):
         columns = dict(zip(finish.column_names, outputs, strict=True))
         values = [columns[value.name] for value in finish.outputs if isinstance(value, InputColumn)]
         names = [value.name for value in values if isinstance(value, InputColumn)]
-        return _read_window(rows, names, finish.window) if len(names) == len(finish.outputs) else None
+        return _read_window(rows, names, finish.window) if 0 < len(names) == len(finish.outputs) else None
 
     def register_tables(self) -> None:
         while self._unregistered_tables:
