@@ -41,6 +41,7 @@ earlier build, whose objects go with the build.
 | A fan-out of 667,000 changes, from its commit | 2.5 and 3.7 s, or 180,000 to 260,000 rows/s. That includes the pipeline's lag, and netting before the first row is sent |
 | Resuming over that fan-out | 2.7 to 2.9 s |
 | Commit to subscriber, p99, on 100,000 rows with 10 commits a second | 0.51 and 0.78 s for one subscriber. 1.9 and 2.4 s for 100, when each encoded its own messages |
+| The same, with a small delta's messages shared in each reader | 0.73 and 0.74 s for one. 0.90 and 1.6 s for 100, with the two readers at 36% of a core each. The load differed between the runs, so the gain is not exact |
 
 ## The export's change data feed
 

@@ -269,7 +269,7 @@ class Executor:
             case Fetch() if subscription := self.get_portal(command.name).subscription:
                 flags = self._open_cursor(command.name, portal.binary_flags).binary_flags or ()
                 client = None if command.tag == "MOVE" else self.client
-                row_count = subscription.write_rows(client, command.row_count, flags, encode_data_rows)
+                row_count = subscription.write_rows(client, command.row_count, flags)
                 tag = f"{command.tag} {row_count}"
             case Subscribe(copy_format=None):
                 self._require_transaction("DECLARE CURSOR")

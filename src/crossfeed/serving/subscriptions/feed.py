@@ -149,8 +149,7 @@ class ChangeFeed:
             tables = self._compute_delta(old, new)
             first, second = next(tables, None), next(tables, None)
             own_tables.append(chain(filter(None, [first, second]), tables))
-            rows = pa.nulls(0) if not first else first.to_struct_array().combine_chunks()
-            return QueryResult(self.columns, rows, None if second is None else tables)
+            return QueryResult(self.columns, first or pa.table({}), None if second is None else tables)
 
         row_filter = self._login.row_filters.get(fold_case(self._name))
         settings = (self._settings.dialect, self._settings.get_value("timezone"), *self._flags)
@@ -158,8 +157,8 @@ class ChangeFeed:
         result = self._context.result_cache.get_or_compute(("", key), compute_result, self._cancellation)
         if own_tables:
             yield from own_tables[0]
-        elif len(result.first_chunk):
-            yield pa.Table.from_struct_array(result.first_chunk)
+        else:
+            yield result.first_chunk
 
     def _compute_delta(self, old: ViewState, new: ViewState) -> Tables:
         if not self._context.query_nodes:

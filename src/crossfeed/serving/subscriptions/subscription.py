@@ -2,8 +2,7 @@
 
 import copy
 import time
-from collections.abc import Callable, Generator, Sequence
-from functools import partial
+from collections.abc import Generator, Sequence
 from typing import NoReturn
 
 import numpy as np
@@ -13,19 +12,29 @@ from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.settings import SessionSettings
+from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.subscriptions.feed import ChangeFeed, Changes
 from crossfeed.serving.subscriptions.net_rows import WEIGHT
 from crossfeed.serving.subscriptions.syntax import Subscribe
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.chunks import expand_format_flags
 from crossfeed.serving.wire.copy_out import start_copy
-from crossfeed.serving.wire.encoding import encode_copy_rows, get_contiguous_bytes
+from crossfeed.serving.wire.encoding import (
+    CopyFormat,
+    encode_copy_rows,
+    encode_data_rows,
+    get_contiguous_bytes,
+)
 from crossfeed.serving.wire.pg_types import ResultColumn
 from crossfeed.serving.wire.protocol import ClientSocket
 from crossfeed.serving.wire.startup import Login
 
 CLIENT_TIMEOUT_SECONDS = 60.0
 """A subscriber keeps an old version in memory, so one that reads nothing for this long is disconnected."""
+
+_MAX_SHARED_BYTES = 2**16
+# Subscribers get the same table for a small delta. An entry holds it, so that its id is not reused.
+_shared_messages: SizedCache[tuple[pa.Table | None, pa.Array]] = SizedCache(4 * 2**20)
 
 
 class Subscription:
@@ -69,14 +78,14 @@ class Subscription:
         start_copy(client, self.columns, command.copy_format)
         while True:
             client.flush()
-            self.write_rows(client, None, (), partial(encode_copy_rows, copy_format=command.copy_format))
+            self.write_rows(client, None, (), command.copy_format)
 
     def write_rows(
         self,
         client: ClientSocket | None,
         max_row_count: int | None,
         binary_flags: Sequence[bool],
-        encode_rows: Callable[[list[pa.Array]], pa.Array],
+        copy_format: CopyFormat | None = None,
     ) -> int:
         """Wait for the next rows, and write them up to the end of their version. Return their number."""
         if self._has_failed:
@@ -91,7 +100,7 @@ class Subscription:
             self._cancellation.raise_if_canceled()
             if not len(self._messages):
                 changes = next(self._changes)
-                self._messages = encode_rows(self._build_cells(changes, flags))
+                self._messages = self._encode_changes(changes, flags, copy_format)
                 self._ends_version = changes.table is None
             rows = self._messages[: None if max_row_count is None else max_row_count - row_count]
             self._messages, row_count = self._messages[len(rows) :], row_count + len(rows)
@@ -103,6 +112,20 @@ class Subscription:
                 break
         self._has_failed = False
         return row_count
+
+    def _encode_changes(
+        self, changes: Changes, flags: list[bool], copy_format: CopyFormat | None
+    ) -> pa.Array:
+        """Each of Arrow's calls hands the GIL over, which costs many concurrent subscribers far more."""
+        key = (changes.version, id(changes.table), copy_format, *flags)
+        if entry := _shared_messages.get(key):
+            return entry[1]
+        cells = self._build_cells(changes, flags)
+        messages = encode_copy_rows(cells, copy_format) if copy_format else encode_data_rows(cells)
+        table_bytes = 0 if changes.table is None else changes.table.get_total_buffer_size()
+        if (byte_count := table_bytes + messages.get_total_buffer_size()) <= _MAX_SHARED_BYTES:
+            _shared_messages.put(key, (changes.table, messages), byte_count)
+        return messages
 
     def _build_cells(self, changes: Changes, flags: list[bool]) -> list[pa.Array]:
         if changes.table is None:
