@@ -191,7 +191,7 @@ class Config(Section):
     # in its source. Turn it on by setting a budget (journal/decisions/cluster/scheduled-verification.md).
     verification: VerificationConfig | None = None
     sources: dict[SourceName, SourceConfig] = Field(min_length=1)
-    views: dict[Annotated[str, StringConstraints(min_length=1)], ViewConfig] = Field(min_length=1)
+    views: dict[Annotated[str, StringConstraints(min_length=1)], ViewConfig] = {}
     _path: Path | None = PrivateAttr(None)
 
     @model_validator(mode="after")
@@ -213,8 +213,7 @@ class Config(Section):
             if len(set(source.urls)) < len(source.urls):
                 raise ValueError(f"sources.{name}.urls lists a shard twice, which would double its rows")
         # The file does not know the views that statements have defined.
-        has_sql_views = any(user.can_define_views for user in self.gateway.users.values())
-        for user_name, user in () if has_sql_views else self.gateway.users.items():
+        for user_name, user in () if self.accepts_sql_views else self.gateway.users.items():
             for key, listed in (("views", user.views or ()), ("row_filters", user.row_filters)):
                 if unknown := {name.lower() for name in listed} - {name.lower() for name in self.views}:
                     raise ValueError(
@@ -235,8 +234,10 @@ class Config(Section):
                         f"views.{first_name} and views.{name} share the positions of group {view.group!r}, "
                         "so align must be equal in both"
                     )
-        if not self.served_views:
-            raise ValueError("every view has served = false")
+        if not (self.served_views or self.accepts_sql_views):
+            raise ValueError(
+                "every view has served = false" if self.views else "[views] needs at least one view"
+            )
         return self
 
     def add_clock_source(self, is_required: bool = False) -> Self:
@@ -252,6 +253,10 @@ class Config(Section):
     @property
     def declared_sources(self) -> dict[str, SourceConfig]:
         return {name: source for name, source in self.sources.items() if source.type != "clock"}
+
+    @property
+    def accepts_sql_views(self) -> bool:
+        return any(user.can_define_views for user in self.gateway.users.values())
 
     @property
     def served_views(self) -> dict[str, ViewConfig]:

@@ -177,7 +177,7 @@ class PipelineStatus(msgspec.Struct, frozen=True):
                 for item in view.positions
                 if item.lag_seconds > MAX_LAG_SECONDS and not view.error
             ]
-        return problems if self.views else ["the coordinator is starting"]
+        return problems if self.views else ["the coordinator is starting, or no view is defined"]
 
     def find_outage(self, shard_ids: Collection[tuple[str, int]]) -> str | None:
         """Return why no view that reads `shard_ids` can be rebuilt now."""

@@ -5,7 +5,10 @@
 once it has expired. An early expiry makes a resumption fail, and never makes it wrong.
 """
 
-from collections.abc import Collection
+import math
+import time
+import weakref
+from collections.abc import Collection, Iterator
 
 import msgspec
 
@@ -14,6 +17,11 @@ from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 
 SUBSCRIPTION_PREFIX = "subscriptions/"
 _BLOCK_VERSION_COUNT = 32
+_MAX_PIN_AGE = 2.0
+
+_recent_pins: weakref.WeakKeyDictionary[MetadataStore, tuple[float, list[tuple[int, int]]]] = (
+    weakref.WeakKeyDictionary()
+)
 
 
 class _Block(msgspec.Struct, frozen=True):
@@ -50,11 +58,21 @@ def find_manifest(metadata: MetadataStore, build: int, version: int, now: float)
 
 
 def read_subscription_pins(metadata: MetadataStore, builds: Collection[int], now: float) -> list[int]:
-    """Return the manifest sequence numbers to keep for `builds`, and delete the expired blocks of all."""
-    pins = []
+    """Return the manifest sequence numbers to keep for `builds`.
+
+    All groups share one read for `_MAX_PIN_AGE`, which is less than the time for which a dead object stays.
+    """
+    read_at, pins = _recent_pins.get(metadata, (-math.inf, []))
+    if (started_at := time.monotonic()) - read_at > _MAX_PIN_AGE:
+        pins = list(_read_live_pins(metadata, now))
+        _recent_pins[metadata] = started_at, pins
+    return [sequence for build, sequence in pins if build in builds]
+
+
+def _read_live_pins(metadata: MetadataStore, now: float) -> Iterator[tuple[int, int]]:
+    """Yield a build and a sequence number for each block, and delete those that have expired."""
     for key, (block, revision) in metadata.get_decoded_prefix(SUBSCRIPTION_PREFIX, _decode_block).items():
         if block.expires_at <= now:
             metadata.commit_transaction({key: revision}, {key: None})
-        elif block.build in builds:
-            pins.append(min(manifest.sequence for manifest in block.manifests.values()))
-    return pins
+        else:
+            yield block.build, min(manifest.sequence for manifest in block.manifests.values())

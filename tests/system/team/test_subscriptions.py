@@ -6,67 +6,15 @@ from collections import Counter
 import psycopg
 import pytest
 
-from tests.system.team.support import ORDERS_SQL, run_team_shop
+from tests.system.team.support import Subscriber, change_rows, compute_rows, run_team_shop, wait_for_version
 
 pytestmark = [pytest.mark.system, pytest.mark.slow]
-
-VERSION_SQL = "SELECT version FROM crossfeed.views WHERE view_name = %s"
 
 
 @pytest.fixture(scope="module", params=[0, 2], ids=["local", "query_nodes"])
 def shop(request, tmp_path_factory):
     with run_team_shop(tmp_path_factory.mktemp("shop"), shard_count=request.param) as shop:
         yield shop
-
-
-class Subscriber:
-    """`rows` is the sum of the weights up to `version`."""
-
-    def __init__(self, shop, user_name, view_name="sales", is_binary=False):
-        self.shop, self.user_name, self.view_name, self.is_binary = shop, user_name, view_name, is_binary
-        self.rows, self.version = Counter(), None
-        self.open_cursor()
-
-    def open_cursor(self):
-        self.connection = self.shop.connect(self.user_name)
-        after = "" if self.version is None else f"AFTER {self.version}"
-        self.connection.execute(f"BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE {self.view_name} {after}")
-
-    def read_until(self, min_version):
-        """Return the number of changed rows."""
-        row_count = 0
-        while self.version is None or self.version < min_version:
-            rows = self.connection.execute("FETCH 700 changes", binary=self.is_binary).fetchall()
-            for version, weight, *values in rows:
-                assert version > (self.version or -1)
-                self.rows[tuple(values)] += weight
-                row_count += weight != 0
-                if not weight:
-                    assert set(values) == {None} and min(self.rows.values()) >= 0
-                    self.rows, self.version = +self.rows, version
-        return row_count
-
-
-def wait_for_version(shop, view_name="sales"):
-    """Return a version that has all of the source's commits."""
-    with shop.connect("analyst") as connection:
-        connection.execute("SELECT crossfeed.wait_for('shop')")
-        return connection.execute(VERSION_SQL, [view_name]).fetchone()[0]
-
-
-def compute_rows(shop, condition="true"):
-    return Counter(shop.execute(f"{ORDERS_SQL.replace('shop.', '')} WHERE {condition}"))
-
-
-def change_rows(shop, generator):
-    first, region = generator.randrange(3000), generator.choice(["'EMEA'", "'APAC'", "NULL"])
-    width = generator.choice([2, 900])
-    shop.execute(f"""
-        UPDATE orders SET amount = amount + 1 WHERE id BETWEEN {first} AND {first} + {width};
-        DELETE FROM orders WHERE id = {generator.randrange(3000)};
-        INSERT INTO orders SELECT max(id) + 1, {generator.randrange(32)}, 7 FROM orders;
-        UPDATE customers SET region = {region} WHERE id = {generator.randrange(60)}
-    """)
 
 
 def test_each_version_has_exactly_the_net_changes(shop):
