@@ -84,6 +84,7 @@ def _choose_pipeline(config: Config, pipeline_id: str | None, locations: dict[st
 def _describe_pipeline(pipeline_id: str, encoded_catalog: bytes | None) -> str:
     applied = msgspec.msgpack.decode(encoded_catalog, type=Catalog).applied if encoded_catalog else None
     sources, views = (applied.definitions.sources, applied.definitions.views) if applied else ({}, {})
+    views = views | {name: {"sql": view.sql} for name, view in (applied.sql_views if applied else {}).items()}
     return "\n".join(
         [
             f"This restores pipeline {pipeline_id}, with these definitions:",

@@ -191,7 +191,7 @@ class Config(Section):
     # in its source. Turn it on by setting a budget (journal/decisions/cluster/scheduled-verification.md).
     verification: VerificationConfig | None = None
     sources: dict[SourceName, SourceConfig] = Field(min_length=1)
-    views: dict[Annotated[str, StringConstraints(min_length=1)], ViewConfig] = {}
+    views: dict[Annotated[str, StringConstraints(min_length=1)], ViewConfig]
     _path: Path | None = PrivateAttr(None)
 
     @model_validator(mode="after")

@@ -42,7 +42,9 @@ def test_other_gateway_has_the_definitions_and_resumes_a_subscription(tmp_path):
     with PostgresServer(tmp_path / "postgres") as server, EtcdCluster(tmp_path / "etcd", 1) as etcd:
         shop, reservation, generator = TeamShop(server.url, tmp_path), PortReservation(), random.Random(3)
         shop.create_tables()
-        shop.settings = f'[metadata]\nurls = ["{etcd.urls[0]}"]\n[cluster]\nsecret = "0123456789abcdef"\n'
+        shop.settings = (
+            f'[views]\n[metadata]\nurls = ["{etcd.urls[0]}"]\n[cluster]\nsecret = "0123456789abcdef"\n'
+        )
         shop.write_config()
         with shop.pipeline:
             shop.pipeline.wait_for(lambda: shop.pipeline.query("SELECT 1"))
