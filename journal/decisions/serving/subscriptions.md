@@ -42,6 +42,7 @@ earlier build, whose objects go with the build.
 | Resuming over that fan-out | 2.7 to 2.9 s |
 | Commit to subscriber, p99, on 100,000 rows with 10 commits a second | 0.51 and 0.78 s for one subscriber. 1.9 and 2.4 s for 100, when each encoded its own messages |
 | The same, with a small delta's messages shared in each reader | 0.73 and 0.74 s for one. 0.90 and 1.6 s for 100, with the two readers at 36% of a core each. The load differed between the runs, so the gain is not exact |
+| With two replicas of two shards, 500,000 rows | First rows at 780,000 to 930,000 a second, a fan-out at 190,000 to 230,000, and a p99 of 1.8 s for 100 subscribers. No delta needed a load |
 
 ## The export's change data feed
 
