@@ -90,3 +90,6 @@ range count, and all shards write at most 50 batches a second for each range. Th
 handling of one request and its reply. So batches still lengthen above 250 shards, eight times less than before. To remove that, several processes must share the relay, or a host's shards must share one message.
 
 Neither the full size nor many workers have been measured with this change.
+
+**The takeover's gain is not shown end to end.** In a test with one standby, the hint moves the lease after 3 to 4 s. In `control_plane.py --standbys --kill capture`, the maximum lag was 7 s at 63 shards and 11 s at 126. There, 21 captures
+share an interpreter, so their probes also moved leases between healthy holders, and 21 sessions then start at once.
