@@ -49,3 +49,19 @@ node and 3 to 7 ms on the gateway, on that machine.
 A plain scan's rows no longer pass through DuckDB. A kernel writes the text of numbers, dates and timestamps, and DuckDB formats only a part that has an
 unusual value, such as a year before 1. Ten columns took 1.4 µs a row under the profiler on that machine, before the framing copied words instead of bytes. The
 target of 0.5 µs has not been shown. Through query nodes, DuckDB still formats the rows.
+
+## Python or the kernel
+
+`benchmarks/query_mixes.py` now times the kernel apart. This is one run of the fair mix on 20M rows without query nodes, after 1,500 queries, on the same busy machine:
+
+| CPU ms a query | Crossfeed | Of which the kernel | Without maintained results | DuckDB | ClickHouse |
+|---|---|---|---|---|---|
+| 500 queries | 22.6, median 11.3 | 9.8 | | | |
+| The first 150 of them | 27.6 | | 22.9 | 88.7 | 70.9 |
+
+So a query costs 0.39 of the better peer's CPU at this size, against a target of 0.1 at 100M rows, which has not been run. The run without maintained results came second, with all its plans cached.
+Maintained results were still being built, and had gained nothing yet.
+
+The median query is nearly all Python, and its profile is flat: setting up the scan and its programs, decoding the groups, and the session take similar shares. A new
+shape costs about 20 ms on the gateway and 10 on each node, once in each reader. The kernel's vector instructions take 0.1 to 0.25 ns a row each, and its gathers and updates of
+states 0.5 to 1.0. Registers beyond the first cache were my guess for its cost, but a chain over eight registers ran no slower.

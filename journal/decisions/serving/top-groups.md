@@ -36,6 +36,7 @@ A collision of hashes only adds a group. The kernel must compile all aggregates,
 
 Any candidates give the right answer. So the gateway's writer keeps those of each query, and a repeat sends the same two scans. Both are
 ordinary requests with few groups, which the nodes maintain. Keeping them in each reader would have built each result once for each reader.
+A reader asks the writer only for a request that it has seen refused, since the writer is the busiest process.
 
 Whether a scan has many groups is known only on the nodes. The plain request carries a limit, and a node that would exceed it refuses at once.
 A first round of guesses for every query would have added a round trip to the two thirds that have few groups.

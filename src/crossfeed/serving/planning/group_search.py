@@ -53,6 +53,7 @@ _GroupLister = Callable[[bytes, Threshold | None, int], pa.Array | None]
 """Like a `CandidateRequest` with these candidates, this threshold and this count."""
 
 _hints: weakref.WeakKeyDictionary[SharedObject, SizedCache[_Hint]] = weakref.WeakKeyDictionary()
+_large_request_keys: SizedCache[bool] = SizedCache(_HINT_CACHE_BYTES)
 
 
 class GroupSearch(NamedTuple):
@@ -78,15 +79,18 @@ class GroupSearch(NamedTuple):
     def run_request(self) -> str | None:
         """Return the result of `run_scan` for enough groups."""
         key = hashlib.blake2b(msgspec.msgpack.encode((self.request, self.time_zone)), digest_size=16).digest()
-        hint = call_owner(self.hint_owner, _get_hint, key) if self.hint_owner else _Hint()
-        if time.monotonic() < hint.retry_time:
-            return self.run_scan(self.request)
-        if not hint.candidates:
+        # Most requests have few groups, and their readers need not call the writer.
+        hint = self._load_hint(key) if (is_known := _large_request_keys.get(key)) else _Hint()
+        if not (hint.candidates or time.monotonic() < hint.retry_time):
             try:
                 return self.run_scan(replace(self.request, max_group_count=self._choose_max_group_count()))
             except SqlError as error:
                 if error.state != MANY_GROUPS_STATE:
                     raise
+            _large_request_keys.put(key, True, 0)
+            hint = hint if is_known else self._load_hint(key)
+        if time.monotonic() < hint.retry_time:
+            return self.run_scan(self.request)
         result = None if hint.counts_values else self._search_groups(hint.candidates, self._bound_groups)
         if counts_values := bool(not result and quantile_candidates.find_quantile(self.request)):
             result = self._search_groups(hint.candidates if hint.counts_values else b"", self._count_values)
@@ -98,6 +102,9 @@ class GroupSearch(NamedTuple):
             new_hint = _Hint(candidates, hint.max_size or 3 * len(candidates), 0, counts_values)
             self._store_hint(key, new_hint if len(candidates) <= new_hint.max_size else _Hint())
         return sql
+
+    def _load_hint(self, key: bytes) -> _Hint:
+        return call_owner(self.hint_owner, _get_hint, key) if self.hint_owner else _Hint()
 
     def _store_hint(self, key: bytes, hint: _Hint) -> None:
         if self.hint_owner:
