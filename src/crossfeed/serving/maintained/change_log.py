@@ -151,7 +151,7 @@ class _VersionAppender:
 
     def append_terms(self, rows: LoggedRows, changes: FactChanges) -> LoggedRows | None:
         """Return None if the log covers no result before this version."""
-        if changes.row_count > min(2 * MAX_TERM_SHARE * self._new.fact.row_count, _MAX_CELL_LIMIT // 4):
+        if changes.row_count > 2 * MAX_TERM_SHARE * self._new.fact.row_count:
             return None
         streams, old, new = list(rows.streams), self._old.dimensions, self._new.dimensions
         parts = [self._bind_rows(self._read_fact_rows(item), old, True) for item in changes.removed]

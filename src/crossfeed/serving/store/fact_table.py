@@ -123,7 +123,8 @@ class FactTable:
 
     Attributes:
         key_index: None after a restart or a bulk load, until one has been built in the background.
-        changes: If not None, it gets the deleted and the inserted rows. Changing their words resets it.
+        changes: If not None, it gets the deleted and the inserted rows. Too many, or changing their words,
+            reset it.
     """
 
     def __init__(self, buffers: BufferGroup, arrow_types: Sequence[pa.DataType], key_count: int) -> None:
@@ -179,7 +180,8 @@ class FactTable:
             return list(self._build_rows(columns, np.arange(len(table))))
 
         self._reserve_index(row_count)
-        self.changes = self.changes if row_count < _MIN_BULK_ROW_COUNT else None
+        if self.changes and self.changes.row_count + row_count >= _MIN_BULK_ROW_COUNT:
+            self.changes = None  # They keep replaced segments in memory until the next version is frozen.
         for parts in map_in_threads(build_rows, tables, choose_thread_count(row_count)):
             for built in parts:
                 addresses = self._add_segment(built)
