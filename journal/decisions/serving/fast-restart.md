@@ -64,6 +64,9 @@ The key index still takes 7.2 bytes a row, so the target of 25 is missed. The re
 and the customer (4 each, where 3 would have no vector loads), and 7 in shipment columns and keys that are stored also for the 70% of rows without one.
 A restart's serial part is imports and kernels, loading the dimensions from their layers, and the later versions.
 
+Later, `benchmarks.restart --rows 21000000 --cores 4` on a loaded machine answered after 32 s from the layers, after 13 and 16 s from the local checkpoint, and after 16 s
+from the bucket's copy, with 29, 15 and 20 CPU-seconds in the writer. Of a restart's samples, the background index had about a quarter, and reading the 360 later layers and the saved files a sixth each.
+
 ## Mistakes
 
 - The copy was first fetched wherever a table is loaded. A served view that reloads is published without catching up, so it would have

@@ -39,6 +39,17 @@ Refusing at once was rejected. Clients with one query outstanding would then sen
 Later runs on two shared cores still fell, from 47 to 30 answers a second, but there 220 refusals a second take a large part of one core, and the gateway got only 1.4 cores.
 That cost does not grow with the cores, so the command must be run with 16 idle ones.
 
+One run each with all changes, and then before them, on three cores of which the gateway got about two. The machine's other load decided more than the code:
+
+| Offered a second | Answered: after; before | Refusal p99, s | Lag p99, s | Writer's cores |
+|---|---|---|---|---|
+| 100, first run | 94; 100 | | 1.0; 0.6 | 0.36; 0.28 |
+| 100 | 53; 81 | 3.4; none | 2.0; 0.7 | 0.39; 0.26 |
+| 250 | 54; 54 | 1.1; 4.4 | 1.1; 1.0 | 0.39; 0.27 |
+| 1,250 | 44; 38 | 1.7; 1.4 | 2.7; 1.3 | 0.45; 0.29 |
+
+So no gain in throughput is shown. The writer's further 0.1 cores are probably the change log, which this workload of new literals hardly reads.
+
 ## Memory
 
 | Finding | Change |
