@@ -10,6 +10,7 @@ Each row is the whole image of one source row after a change, or a tombstone, pl
 
 import uuid
 from collections.abc import Sequence
+from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
 
@@ -40,6 +41,8 @@ def parse_position(source: str, position_text: str) -> int:
             return int(seconds) << 32 | int(increment)
         case "crm":
             return int(position_text.split(":")[1])
+        case "clock":
+            return round(datetime.fromisoformat(position_text).timestamp() * 1e6)
         case _:
             return int(position_text.removeprefix("rates="))
 
