@@ -50,6 +50,21 @@ One run each with all changes, and then before them, on three cores of which the
 
 So no gain in throughput is shown. The writer's further 0.1 cores are probably the change log, which this workload of new literals hardly reads.
 
+## The writer's interpreter
+
+On an idle machine, with 40M rows and 16 cores, these changes then left the writer at 0.9 to 1.0 cores instead of 0.3, and the readers at 6 to 8. It answered 237 to 333 queries of 400,
+and 206 of 2,000. The issue's command had a p99 of 2.4 s for queries and 5.1 s for lag, whose median was 1.6 s. So the writer had become the limit. Results were now kept from 500,000 rows,
+and top groups added a call for their hints. Each call passed from the event loop to a thread and back, and each handover competes with the thread that applies versions.
+
+| Change | Effect |
+|---|---|
+| Lookups of results and hints run in the event loop | No handover |
+| A scan of under 2M rows asks the writer only once its reader has seen it, or its rollup, before | No call for most small scans with new literals |
+| Released keys go to their thread four times a second, and not with each reader's report | |
+
+With 12 readers, 20M rows and 200 offered a second, the writer then used 0.32 cores for 174 answers, against 0.42 for 145. Those are single runs on a loaded machine.
+Of its samples with the interpreter lock, applying had 36%, the event loop 32% and the change log 16%. The registry and the log belong in a process of their own.
+
 ## Memory
 
 | Finding | Change |

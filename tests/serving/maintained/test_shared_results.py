@@ -5,12 +5,13 @@ import contextlib
 import psycopg
 import pytest
 
-from crossfeed.serving.maintained.results import MIN_ROW_COUNT
+from crossfeed.serving.maintained.results import FIRST_LOOKUP_FACTOR, MIN_ROW_COUNT
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop
 
 pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
+ROW_COUNT = FIRST_LOOKUP_FACTOR * MIN_ROW_COUNT
 QUERIES = [
     "SELECT tier, count(*), sum(amount), max(amount) FROM {0} GROUP BY 1 ORDER BY 1",
     "SELECT count(DISTINCT customer_id), percentile_disc(0.5) WITHIN GROUP (ORDER BY amount) FROM {0}",
@@ -34,7 +35,7 @@ def test_result_of_one_reader_answers_the_others_after_changes(tmp_path):
             CREATE TABLE customers (id int PRIMARY KEY, tier text);
             CREATE TABLE orders (id int PRIMARY KEY, amount int, customer_id int);
             INSERT INTO customers SELECT i, 'tier ' || i % 3 FROM generate_series(0, 900) i;
-            INSERT INTO orders SELECT i, i % 997, i % 1000 FROM generate_series(1, {MIN_ROW_COUNT}) i;
+            INSERT INTO orders SELECT i, i % 997, i % 1000 FROM generate_series(1, {ROW_COUNT}) i;
             ANALYZE
         """)
         shop.views = {"sales": JOIN_SQL.format("shop.")}

@@ -48,7 +48,7 @@ from crossfeed.serving.store.segments import (
     WordChunk,
     build_chunk,
 )
-from crossfeed.serving.store.sharing import SharedObject, republish
+from crossfeed.serving.store.sharing import SharedObject, mark_short_call, republish
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.words import NULL_WORD, Words, encode_words
 
@@ -100,6 +100,7 @@ class ChangeLog(SharedObject):
                     self._append_version, old, self._previous, changes, columns, (first_sequence, max_bytes)
                 )
 
+    @mark_short_call
     def request_rows(self, sequence: int) -> Future[LoggedRows]:
         """Return `rows` once the version `sequence` has been appended or skipped."""
         with self._lock:

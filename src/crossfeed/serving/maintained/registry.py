@@ -21,7 +21,7 @@ from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.store.buffers import BufferGroup, BufferPool
 from crossfeed.serving.store.fact_table import FactChanges
 from crossfeed.serving.store.shared_memory import share_value
-from crossfeed.serving.store.sharing import SharedObject, republish
+from crossfeed.serving.store.sharing import SharedObject, mark_short_call, republish
 
 if TYPE_CHECKING:
     from crossfeed.serving.maintained.change_log import ChangeLog
@@ -40,6 +40,7 @@ _EVICTED_SHARE = 0.05  # Of the budget, beyond the excess, so that the next resu
 _MIN_LOGGED_VERSION_COUNT = 256  # For builds that are running, readers' own copies and open transactions.
 _LOG_BYTES_PER_ROW, _MIN_LOG_BYTES = 8, 1 << 20
 _MAX_REPEAT_BYTES = 96 << 20
+_MAX_SEEN_BYTES = 32 << 20  # As `SizedCache` counts them: 8,192 requests.
 
 _lock = threading.RLock()
 _registries: weakref.WeakKeyDictionary[BufferPool, weakref.WeakSet["ResultRegistry"]] = (
@@ -149,6 +150,11 @@ class ResultRegistry(SharedObject):
         """Each process has its own."""
         return SizedCache(_MAX_REPEAT_BYTES)
 
+    @cached_property
+    def seen_requests(self) -> SizedCache[bool]:
+        """By the hash of their `entry_key`. Each process has its own."""
+        return SizedCache(_MAX_SEEN_BYTES)
+
     def add_version(self, version: "TableVersion", changes: FactChanges | None) -> None:
         """The writer calls this for each version. It drops the results that have fallen too far behind."""
         with _lock:
@@ -175,12 +181,14 @@ class ResultRegistry(SharedObject):
                 self.change_log = ChangeLog(self._buffers, version)
                 republish(self)
 
+    @mark_short_call
     def get_result(self, entry_key: Hashable, saved_row_count: int) -> StoredResult | None:
         with _lock:
             if entry := self._stored.get(entry_key):
                 entry.saved_row_count += saved_row_count
             return entry.result if entry else None
 
+    @mark_short_call
     def get_advice(self, requests: list[Request], row_count: int) -> Advice:
         """Count a scan of `row_count` rows, which any of `requests` can answer. Earlier ones are better."""
         with _lock:

@@ -41,6 +41,8 @@ ROWS_PER_GROUP = 8
 """With fewer scanned rows for each group or multiset's word, a result saves too little."""
 ROWS_PER_CHANGE = 8
 """With fewer scanned rows for each changed row, a scan is faster than the delta."""
+FIRST_LOOKUP_FACTOR = 4
+"""A smaller multiple of `MIN_ROW_COUNT` costs the one writer a call only once it has recurred in a reader."""
 _SMALL_GROUP_COUNT = 2**16
 _FIRST_USE_FACTOR = 16  # A smaller scan costs little more than keeping a result that may never be read.
 _STORED_BYTES_PER_DELTA_ROW, _STORED_BYTES_PER_VERSION = 16, 2**17
@@ -140,6 +142,8 @@ class MaintainedScan:
         """Return None if a plain scan is best."""
         uses = plan_rollup_uses(*definition) if self._uses_rollups else []
         requests = [request, *map(_build_rollup_request, uses)]
+        if self._scan.max_row_count < FIRST_LOOKUP_FACTOR * MIN_ROW_COUNT and not self._is_seen(requests):
+            return None
         advice = call_owner(self._registry, ResultRegistry.get_advice, requests, self._scan.max_row_count)
         if advice.request_index:
             use, rollup_request = uses[advice.request_index - 1], requests[advice.request_index]
@@ -165,6 +169,14 @@ class MaintainedScan:
         elif advice.request_index is None:
             return None
         return self._store_groups(request, self._build_groups(definition), None)
+
+    def _is_seen(self, requests: Sequence[Request]) -> bool:
+        """Return whether this process has had one of `requests` before."""
+        cache, keys = self._registry.seen_requests, [hash(item.entry_key) for item in requests]
+        is_seen = any(map(cache.get, keys))
+        for key in keys:
+            cache.put(key, True, 0)
+        return is_seen
 
     def _read_rollup(self, use: RollupUse, request: Request, advice: Advice) -> Groups | None:
         if result := advice.result:

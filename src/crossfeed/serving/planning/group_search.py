@@ -25,7 +25,7 @@ from crossfeed.serving.planning import quantile_candidates
 from crossfeed.serving.planning.group_ranking import rank_groups
 from crossfeed.serving.planning.plan import MANY_GROUPS_STATE, CandidateRequest, ScanRequest, Threshold
 from crossfeed.serving.sql.sized_cache import SizedCache
-from crossfeed.serving.store.sharing import SharedObject, call_owner
+from crossfeed.serving.store.sharing import SharedObject, call_owner, mark_short_call
 
 MIN_LOCAL_GROUP_COUNT, MIN_GATHERED_GROUP_COUNT = 2**17, 2**15
 """Fewer possible groups are all computed."""
@@ -178,10 +178,12 @@ class GroupSearch(NamedTuple):
         return None if hashes is None else pa.array(hashes)
 
 
+@mark_short_call
 def _get_hint(owner: SharedObject, key: bytes) -> _Hint:
     return ((cache := _hints.get(owner)) and cache.get(key)) or _Hint()
 
 
+@mark_short_call
 def _put_hint(owner: SharedObject, key: bytes, hint: _Hint) -> None:
     cache = _hints.setdefault(owner, SizedCache(_HINT_CACHE_BYTES))
     cache.put(key, hint, len(hint.candidates), replaces=True)

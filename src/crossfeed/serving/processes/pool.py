@@ -22,7 +22,7 @@ from crossfeed.serving.processes.channel import Channel, Failure, encode_message
 from crossfeed.serving.processes.fork_server import ForkServer
 from crossfeed.serving.store.instance import read_default_memory_limit, read_memory_limit
 from crossfeed.serving.store.shared_memory import get_shared_heap
-from crossfeed.serving.store.sharing import Publisher, Subscription, Update
+from crossfeed.serving.store.sharing import SHORT_CALLS, Publisher, Subscription, Update
 from crossfeed.serving.watchdog import measure_private_memory
 
 _CHECK_INTERVAL = 0.25
@@ -99,6 +99,7 @@ class ReaderPool:
         self._tasks: set[asyncio.Task[None]] = set()
         self._executor = ThreadPoolExecutor(min(count_cores(), _MAX_CALL_THREAD_COUNT), "reader-call")
         self._release_executor = ThreadPoolExecutor(1, "release")  # Freeing a large version takes long.
+        self._released_keys: list[tuple[Subscription, list[int]]] = []
         self._update_count = 0
         self._failed_at = -_RESTART_DELAY
         self._start_problem: str | None = None
@@ -120,6 +121,9 @@ class ReaderPool:
             if (await asyncio.wait([self._fatal_error], timeout=_CHECK_INTERVAL))[0]:
                 self._fatal_error.result()
             self._check_readers()
+            if self._released_keys:
+                self._release_executor.submit(self._release_keys, self._released_keys)
+                self._released_keys = []
 
     async def wait_until_ready(self) -> None:
         await asyncio.shield(self._first_start)
@@ -223,6 +227,10 @@ class ReaderPool:
             if reader_mask >> index & 1:
                 reader.channel.send_frame(frame)
 
+    def _release_keys(self, reports: list[tuple[Subscription, list[int]]]) -> None:
+        for subscription, keys in reports:
+            self.publisher.release_keys(subscription, keys)
+
     def _check_readers(self) -> None:
         """A reader cancels its own queries when memory is short. This is for one that cannot."""
         with suppress(OSError):  # Clients may hold every file descriptor.
@@ -271,7 +279,9 @@ class ReaderPool:
                 reader.problem = problem
                 for key, usage in usages.items():
                     self.publisher.get_original(key).add_usage(usage)
-                self._release_executor.submit(self.publisher.release_keys, reader.subscription, released_keys)
+                self._released_keys.append((reader.subscription, released_keys))
+            case messages.CallOwner() if message.function in SHORT_CALLS:
+                self._call_function(reader, self.publisher.get_original(message.key), message)
             case messages.CallOwner():
                 self._executor.submit(
                     self._call_function, reader, self.publisher.get_original(message.key), message

@@ -34,7 +34,7 @@ from crossfeed.serving.store.packed_words import (
 )
 from crossfeed.serving.store.packed_words import BLOCK_ROW_COUNT as BLOCK_ROW_COUNT
 from crossfeed.serving.store.shared_memory import allocate_shared
-from crossfeed.serving.store.sharing import SharedObject, call_owner, notify_owner, republish
+from crossfeed.serving.store.sharing import SharedObject, call_owner, mark_short_call, notify_owner, republish
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, Words, decode_words, encode_words
 
 BLOCKS_PER_SEGMENT = 512
@@ -100,6 +100,7 @@ class ColumnChunk(SharedObject):
             self._next_request_at = time.monotonic() + _REQUEST_INTERVAL
             notify_owner(self, ColumnChunk._schedule_block_index)
 
+    @mark_short_call
     def _schedule_block_index(self) -> None:
         def build_index() -> None:
             if chunk := reference():

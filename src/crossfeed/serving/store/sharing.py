@@ -33,6 +33,9 @@ from crossfeed.serving.store.shared_memory import (
 )
 
 ResultT = TypeVar("ResultT")
+FunctionT = TypeVar("FunctionT", bound=Callable[..., Any])
+
+SHORT_CALLS: set[Callable[..., Any]] = set()
 
 
 class SharedObject:
@@ -317,6 +320,12 @@ def republish(value: SharedObject) -> None:
     """Send the current attributes of `value` to the readers that have it."""
     if Publisher.active:
         Publisher.active.republish(value)
+
+
+def mark_short_call(function: FunctionT) -> FunctionT:
+    """Let the writer run `function` in its event loop. A thread's handovers of the GIL would cost more."""
+    SHORT_CALLS.add(function)
+    return function
 
 
 def call_owner(value: SharedObject, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
