@@ -17,10 +17,15 @@ Each has the problem, the options, their figures and the choice.
 
 ## cluster
 
-- [The control plane at hundreds of nodes](cluster/control-plane.md)
+- [Registering the batches of hundreds of shards](cluster/capture-records.md)
+- [The control plane at hundreds of nodes](cluster/control-plane.md) *(superseded in part)*
 - [One copy of the definitions, and metadata of any size](cluster/definitions.md)
 - [Throughput from the sources to a SQL client](cluster/end-to-end-throughput.md)
 - [Groups: a shared mirror is a build, and each view has its own phase](cluster/groups.md)
+- [What a worker and an exporter spend on loading](cluster/loading-after-a-restart.md)
+- [Overlapping a backfill's steps, and the coordinator's cost for a version](cluster/overlapping-steps.md)
+- [Scheduled verification](cluster/scheduled-verification.md)
+- [Fan-outs in slices: apply the keys early, and replay the log once more](cluster/sliced-fan-outs.md)
 - [Slow nodes](cluster/slow-nodes.md)
 - [Tail latency](cluster/tail-latency.md)
 - [Takeovers, catch-up and restarts](cluster/takeovers.md)
@@ -33,8 +38,10 @@ Each has the problem, the options, their figures and the choice.
 - [Steps of any size in bounded memory](engine/bounded-steps.md)
 - [The join engine](engine/delta-join.md) *(superseded in part)*
 - [Errors as values in the engine](engine/error-cells.md)
-- [The exchange between workers](engine/exchange.md)
+- [The exchange between workers](engine/exchange.md) *(superseded in part)*
+- [`min` and `max` rank distinct values](engine/extremes-of-distinct-values.md)
 - [Fan-outs](engine/fan-out.md) *(superseded)*
+- [The fixed cost of a step in the workers](engine/fixed-cost-of-a-step.md)
 - [Changes per CPU-second, against Flink](engine/flink-comparison.md)
 - [A view joins its group by a fill, not by a merge](engine/groups-fill-in-place.md) *(superseded in part)*
 - [Hot keys](engine/hot-keys.md)
@@ -42,8 +49,9 @@ Each has the problem, the options, their figures and the choice.
 - [The engine as a graph of operators](engine/operator-graph.md) *(superseded in part)*
 - [Aggregates, subqueries and other operators](engine/operators.md) *(superseded in part)*
 - [Windows, as-of joins and quantiles on one ordered index](engine/ordered-operators.md)
-- [What the views of a group share in a step](engine/shared-work.md)
-- [Aggregates store no input, and run below the join of small tables](engine/streamed-aggregates.md)
+- [What the views of a group share in a step](engine/shared-work.md) *(superseded in part)*
+- [Aggregates store no input, and run below the join of small tables](engine/streamed-aggregates.md) *(superseded in part)*
+- [Rate cards with validity periods](engine/validity-periods.md)
 - [Worker state that need not fit in memory](engine/worker-state.md) *(superseded in part)*
 
 ## export
@@ -77,15 +85,19 @@ Each has the problem, the options, their figures and the choice.
 ## planner
 
 - [Access paths: partial mirrors and their cost model](planner/access-paths.md)
+- [The clock as a source, and comparisons with it on the ordered index](planner/clock.md)
 - [DuckDB's wrong results](planner/duckdb-faults.md)
 - [Planner: expressions that can fail](planner/planner-fallible-expressions.md)
 - [Planner: which parser](planner/planner-parser.md)
 - [Planner: where each join input goes](planner/planner-placement.md)
+- [Views in PostgreSQL's dialect are translated to DuckDB's](planner/postgres-dialect.md)
+- [Range joins on buckets of several widths](planner/range-joins.md)
 - [Source columns that DuckDB has no type for](planner/source-types.md)
 
 ## postgres
 
-- [What limits a backlog and a large transaction](postgres/backlog-limits.md)
+- [What limits a backlog and a large transaction](postgres/backlog-limits.md) *(superseded in part)*
+- [The server's time in a backlog and in a large transaction](postgres/backlog-server-time.md)
 - [PostgreSQL: detecting DDL without event triggers](postgres/ddl-detection.md) *(superseded in part)*
 - [PostgreSQL: one compiled decoder for the log and backfill](postgres/decoding.md)
 - [An optional event trigger unpublishes a table that loses its key](postgres/event-trigger-for-removed-keys.md)
@@ -97,29 +109,38 @@ Each has the problem, the options, their figures and the choice.
 
 ## serving
 
+- [Sessions, statistics and row filters](serving/administration.md)
+- [A log of changed rows for maintained results](serving/change-log.md)
 - [Compiled scans, tried and removed](serving/compiled-scans.md)
+- [Views that SQL defines, and dbt](serving/definitions-in-sql.md)
 - [Starting a large node without waiting for its index](serving/fast-restart.md)
 - [Function templates](serving/function-templates.md)
 - [Applying versions in the gateway](serving/gateway-apply.md) *(superseded)*
 - [The gateway's protocol layer](serving/gateway-protocol.md) *(superseded in part)*
-- [Closing the kernel's gaps](serving/kernel-gaps.md)
-- [Distinct counts, quantiles and very many groups](serving/large-aggregates.md)
-- [Maintained results and rollups](serving/maintained-results.md)
+- [What query nodes send, and to whom gateways send](serving/gathering.md)
+- [Closing the kernel's gaps](serving/kernel-gaps.md) *(superseded in part)*
+- [Distinct counts, quantiles and very many groups](serving/large-aggregates.md) *(superseded in part)*
+- [Maintained results and rollups](serving/maintained-results.md) *(superseded in part)*
+- [NumPy's sorts on Zen 4](serving/numpy-sorts.md)
 - [A PostgreSQL without rows in each gateway](serving/private-postgres.md)
 - [A query's fixed cost, and heavy users](serving/query-overhead.md)
 - [Translating PostgreSQL's queries for DuckDB](serving/query-translation.md)
-- [One writer process and many readers](serving/reader-processes.md)
+- [One writer process and many readers](serving/reader-processes.md) *(superseded in part)*
 - [The scan kernel](serving/scan-kernel.md)
 - [Planning a query's scans](serving/scan-planning.md)
 - [Prototypes for cheaper serving](serving/serving-prototypes.md)
 - [The serving store](serving/serving-store.md) *(superseded in part)*
 - [Sharded serving](serving/sharded-serving.md) *(superseded in part)*
+- [Stalls after a start, and overload](serving/stalls-and-overload.md)
+- [SUBSCRIBE, and the change data feed](serving/subscriptions.md)
+- [The first groups of very many](serving/top-groups.md)
 - [Planning on the typed tree](serving/typed-plan.md)
 
 ## storage
 
 - [Format 3: groups, explicit phases, and objects that are sufficient](storage/format-3.md) *(superseded in part)*
 - [Checksums of local files](storage/local-checksums.md)
+- [One paused node of MinIO](storage/paused-node.md)
 - [Restoring the metadata from the objects](storage/restore-from-objects.md)
 - [Stored layers, manifests and takeover](storage/storage.md)
 
@@ -130,13 +151,14 @@ Each has the problem, the options, their figures and the choice.
 - [What the correctness fixes cost](testing/cost-of-correctness-fixes.md)
 - [The fault matrix after the correctness fixes](testing/fault-matrix.md)
 - [Figures of earlier releases](testing/figures-of-earlier-releases.md)
+- [The whole brief at full size](testing/full-size-run.md)
 - [Client histories under faults, after the fail-closed fixes](testing/history-after-the-fail-closed-fixes.md)
 - [The history checker](testing/history-checker.md) *(superseded in part)*
 - [The load generator](testing/load-generator.md)
 - [The test bed for many machines](testing/many-machine-test-bed.md)
 - [The oracle](testing/oracle.md)
 - [One scenario runner](testing/scenario-runner.md)
-- [Faults on separate machines](testing/separate-machines.md)
+- [Faults on separate machines](testing/separate-machines.md) *(superseded in part)*
 - [Intermittent test failures](testing/test-reliability.md)
 - [Test servers and the fault proxy](testing/test-servers.md)
 - [Where the time goes at full size](testing/where-the-time-goes.md)

@@ -52,10 +52,13 @@ class Group:
             record = phases.set_mirror_sets(record, mirror_set)
         self.record = replace(record, outputs=dict.fromkeys(record.outputs, Live(0)))
 
-    def plan_version(self, change_count=200):
+    def create_schedule(self, build, change_count=200):
         read = (("rates", 0), SegmentPart(Extent("", 0, 0, 0), change_count, 0, False))
-        advanced = replace(self.record.mirror_sets[RATES], cursors=create_cursors("warehouse", 5, 5))
-        schedules = {RATES: Schedule([StepInput([[read]])], advanced)}
+        advanced = replace(self.record.mirror_sets[build], cursors=create_cursors("warehouse", 5, 5))
+        return Schedule([StepInput([[read]])], advanced)
+
+    def plan_version(self, change_count=200):
+        schedules = {RATES: self.create_schedule(RATES, change_count)}
         return self.slicer.slice_schedules(self.record, schedules, 256 << 20, 2), schedules[RATES].record
 
     def commit_version(self, mirror_set):
@@ -98,6 +101,29 @@ def test_small_change_and_a_group_without_other_views_get_no_limit():
     assert group.plan_version(change_count=10)[0] == StepLimits()
     group.record = replace(group.record, outputs={READER: Live(0)})
     assert group.plan_version()[0] == StepLimits()
+
+
+@pytest.mark.parametrize("early_attempt_count", [0, 1, 2])
+def test_two_fan_outs_are_both_sliced_whenever_the_second_arrives(early_attempt_count):
+    group, taxes = Group(), 5
+    mirror = replace(MIRRORS[RATES], name="taxes")
+    reader = DEFINITIONS[READER]
+    stages = tuple(
+        replace(stage, inputs=tuple("taxes" if n == MIRRORS[RATES].name else n for n in stage.inputs))
+        for stage in PLAN.stages
+    )
+    plan = replace(PLAN, mirrors=(mirror, MIRRORS[ORDERS]), stages=stages)
+    group.slicer.set_definitions(
+        DEFINITIONS
+        | {taxes: ViewDefinition("", taxes, "", (), Plan((mirror,), ()))}
+        | {6: replace(reader, build=6, plan=plan, imports={"taxes": taxes, MIRRORS[ORDERS].name: ORDERS})}
+    )
+    group.record = phases.set_mirror_sets(group.record, replace(group.record.mirror_sets[RATES], build=taxes))
+    for builds in [[RATES]] * early_attempt_count + [[RATES, taxes]] * 2:  # No attempt succeeds.
+        schedules = {build: group.create_schedule(build) for build in builds}
+        limits = group.slicer.slice_schedules(group.record, schedules, 256 << 20, 2)
+    assert limits.key_partitions.keys() == {MIRRORS[RATES].name, "taxes"}
+    assert limits.max_joined_row_count == StepLimits().max_joined_row_count
 
 
 def test_no_slice_follows_a_partial_replay():

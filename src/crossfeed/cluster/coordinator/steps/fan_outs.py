@@ -95,7 +95,7 @@ class FanOutSlicer:
     ) -> StepLimits:
         """Replace those of `schedules` that are sliced, and return the limits of the first step."""
         limits, slice_row_count = StepLimits(), max(1, memory_size // _BYTES_PER_REWRITTEN_ROW)
-        failed_builds, self._limited_builds = self._limited_builds, set()
+        failed_builds = frozenset(self._limited_builds)
         for build in schedules.keys() & self._mirror_names.keys():
             record, schedule = group.mirror_sets[build], schedules[build]
             fan_out = self._fan_outs.pop(build, None)
@@ -119,7 +119,7 @@ class FanOutSlicer:
                 record = replace(record, previewed_sequences=fan_out.previewed_sequences)
                 schedules[build], self._planned_at = Schedule([fan_out.step_input], record), self._get_time()
                 self._fan_outs |= {build: fan_out} if fan_out.end < PARTITION_COUNT else {}
-        if self._limited_builds:
+        if self._limited_builds != failed_builds:
             limits.max_joined_row_count = _MAX_UNSLICED_COUNT * slice_row_count
         return limits
 
