@@ -58,6 +58,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [Harmless DDL beside a late log made a lookup mirror full](cluster/rejected-snapshots-widen-a-mirror.md)
 - [ROW-13: a retyped column kept its old plan](cluster/retyped-column.md)
 - [LIMIT-14: very large work exceeds the lag of 60 s (open)](cluster/throughput-short-of-the-lag-bound.md)
+- [Two large fan-outs stopped their group for ever](cluster/two-fan-outs-alternate.md)
 - [LIMIT-6: a worker on a slow link cost 14 s](cluster/worker-on-a-slow-link.md)
 
 ## engine
@@ -251,6 +252,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [Versions showed a table while another one had its name](postgres/reverted-rename.md)
 - [ROW-4: a rollback to a savepoint drops a Relation message](postgres/savepoint-drops-relation-message.md)
 - [Repeated grants on a schema kept a late log from every checkpoint](postgres/schema-grants-with-late-log.md)
+- [A second TRUNCATE made the first look like a rewrite](postgres/second-truncation-looks-like-a-rewrite.md)
 - [STOP-25: resumption needed two WAL senders](postgres/second-wal-sender.md)
 - [PostgreSQL: wrong results found by a second reading](postgres/silent-errors.md)
 - [A silent PostgreSQL was noticed late while its log was polled](postgres/silent-while-polling.md)
@@ -368,6 +370,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A deleted directory of the local object store stopped views until a restart](storage/deleted-object-directory.md)
 - [A denied compaction of etcd was not reported](storage/denied-etcd-compaction.md)
 - [An empty metadata file started a second pipeline](storage/empty-metadata-file.md)
+- [A kill during the write of a record's copy lost the export](storage/kill-during-the-write-of-a-record-copy.md)
 - [A lost object that only the exporter or a merge met started no rebuild](storage/lost-layer-in-export-or-merge.md)
 - [A lost object that only capture or a gateway met was never recovered](storage/lost-layer-outside-the-workers.md)
 - [An empty etcd or an unmounted volume started a second pipeline](storage/lost-pipeline-is-not-a-first-start.md)
@@ -377,6 +380,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A local object with a bad sector never counted as lost](storage/object-with-an-io-error.md)
 - [A paused process holds the metadata file's write lock (open)](storage/paused-writer-of-the-metadata-file.md)
 - [A view that was removed during an outage of the object store kept its objects](storage/removed-view-leaks-objects.md)
+- [The renewal of a lease confirmed a backup that lacked commits](storage/renewal-confirmed-a-backup.md)
 - [The detection of a restore failed queries during an outage, and missed the newest commits](storage/restore-detection-during-outages-and-stops.md) *(superseded in part)*
 - [A gateway continued its saved rows in the history of a restored backup](storage/restored-backup-repeats-manifest-names.md)
 - [Leads about restored, copied, dropped and lost storage](storage/restored-etcd-and-copied-pipelines.md)
