@@ -69,15 +69,18 @@ class DefinedViews:
             cluster.apply(changes)
         if cause := cluster.errors.describe_blocking():
             return Answer(error=cause)
-        return Answer() if expected.error else self._format_rows(cluster, sql, expected)
+        if expected.error:
+            return Answer()
+        return format_view_rows(cluster, sql, expected, self._database, self._reference)
 
-    def _format_rows(self, cluster, sql, expected):
-        """Return the text that PostgreSQL prints for the view's values."""
-        columns, rows = cluster.plan.columns, cluster.read_view()
-        texts = [build_input_text(f"({quote_identifier(c.name)}::{c.type})", c.type) for c in columns]
-        with self._reference.transaction(force_rollback=True):
-            self._reference.execute(f"CREATE TEMPORARY TABLE actual AS {sql} WITH NO DATA")
-            with self._reference.cursor().copy("COPY actual FROM STDIN") as copy:
-                for row in self._database.from_arrow(rows).project(", ".join(texts)).fetchall():
-                    copy.write_row(row)
-            return Answer(expected.columns, fetch_answer(self._reference, "TABLE actual").rows)
+
+def format_view_rows(cluster, sql, expected, database, reference):
+    """Return the text that the PostgreSQL connection `reference` prints for the view's values."""
+    columns, rows = cluster.plan.columns, cluster.read_view()
+    texts = [build_input_text(f"({quote_identifier(c.name)}::{c.type})", c.type) for c in columns]
+    with reference.transaction(force_rollback=True):
+        reference.execute(f"CREATE TEMPORARY TABLE actual AS {sql} WITH NO DATA")
+        with reference.cursor().copy("COPY actual FROM STDIN") as copy:
+            for row in database.from_arrow(rows).project(", ".join(texts)).fetchall():
+                copy.write_row(row)
+        return Answer(expected.columns, fetch_answer(reference, "TABLE actual").rows)

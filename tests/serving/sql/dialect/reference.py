@@ -55,18 +55,21 @@ class ReferenceDatabase:
         """Create the table `name` with the rows of the DuckDB query `sql`."""
         with duckdb.connect() as source, self.connect() as connection:
             source.execute("SET TimeZone = 'UTC'")
-            relation = source.sql(sql)
-            columns = dict(
-                zip(map(quote_identifier, relation.columns), map(str, relation.types), strict=True)
-            )
-            definitions = [f"{column} {_get_postgres_type(sql_type)}" for column, sql_type in columns.items()]
-            table = quote_identifier(name)
-            connection.execute(f"CREATE TABLE {table} ({', '.join(definitions)})")
-            rows = relation.select(", ".join(map(build_input_text, columns, columns.values()))).fetchall()
-            with connection.cursor().copy(f"COPY {table} FROM STDIN") as copy:
-                for row in rows:
-                    copy.write_row(row)
-            connection.execute(f"ANALYZE {table}")
+            copy_relation(source.sql(sql), connection, quote_identifier(name))
+
+
+def copy_relation(relation, connection, table):
+    """Create `table` in PostgreSQL with the rows of the DuckDB `relation`."""
+    columns = dict(
+        zip(map(quote_identifier, relation.columns), map(str, relation.types), strict=True)
+    )
+    definitions = [f"{column} {_get_postgres_type(sql_type)}" for column, sql_type in columns.items()]
+    connection.execute(f"CREATE TABLE {table} ({', '.join(definitions)})")
+    rows = relation.select(", ".join(map(build_input_text, columns, columns.values()))).fetchall()
+    with connection.cursor().copy(f"COPY {table} FROM STDIN") as copy:
+        for row in rows:
+            copy.write_row(row)
+    connection.execute(f"ANALYZE {table}")
 
 
 def _get_postgres_type(sql_type):
