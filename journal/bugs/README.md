@@ -171,6 +171,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ROW-2: branches were cast twice](planner/branch-types.md)
 - [A choice among `char(n)` values had one length](planner/char-padding.md)
 - [A union of a `char(n)` choice and text was refused](planner/char-union-with-text.md)
+- [Errors under the clock and in range joins, and types lost between layers](planner/clock-dialect-and-range-review.md)
 - [A join key with columns of two tables (STOP-4, STOP-26)](planner/composite-join-keys.md)
 - [Elements of a computed array compared as plain text](planner/computed-list-loses-source-type.md)
 - [A filter made a dimension an ordinary input](planner/filter-demotes-dimension.md)

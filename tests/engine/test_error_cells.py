@@ -34,6 +34,7 @@ TABLES = [
 ]
 SHIPPED = "FROM db.orders o LEFT JOIN db.shipments s ON s.ref = o.id"
 RATED = "FROM db.orders o JOIN db.rates r ON r.id = o.ref"
+RANGED = "SELECT o.id FROM db.orders o {} JOIN db.shipments s ON o.x BETWEEN s.x AND s.ref"
 # Every table has the row (1, 1, 1, 1). Each case has a view, the cell with the error, and whether it blocks.
 CASES = {
     "output": ("SELECT x FROM db.orders", "orders.x", True),
@@ -72,6 +73,9 @@ CASES = {
     "unread primary key of a match": (f"SELECT s.x {SHIPPED}", "shipments.id", False),
     "primary key of a dimension": (f"SELECT r.x {RATED}", "rates.id", True),
     "primary key as a group key": ("SELECT sum(x) AS s FROM db.orders GROUP BY id", "orders.id", True),
+    "value in a range": (RANGED.format(""), "orders.x", True),
+    "excluded value in a range": (RANGED.format("LEFT") + " WHERE o.y > 5", "orders.x", False),
+    "bound of an excluded range": (RANGED.format("") + " WHERE s.y > 5", "shipments.x", False),
     "dimension": (f"SELECT r.x {RATED}", "rates.x", True),
     "dimension filter": (f"SELECT o.id {RATED} WHERE r.x > 5", "rates.x", True),
     "unreferenced dimension": (f"SELECT r.x {RATED} WHERE r.x > 5 AND o.y > 5", "rates.x", False),

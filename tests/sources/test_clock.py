@@ -2,7 +2,8 @@
 
 import pytest
 
-from crossfeed.model.clock import CLOCK_DESCRIPTION
+from crossfeed.model.clock import CLOCK_DESCRIPTION, may_read_clock
+from crossfeed.model.dialects import PostgresSql
 from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.sources.clock import ClockReading, ClockSession
 from crossfeed.sources.position_text import parse_position
@@ -76,3 +77,8 @@ def test_time_since_another_boot_needs_confirmation():
         machine.read_tick()
     machine.skews = {"erp": 0}
     assert machine.read_tick() == 9002
+
+
+def test_age_needs_the_clock_only_in_the_dialect_of_postgres():
+    assert may_read_clock(PostgresSql("SELECT AGE (born_on) FROM erp.people"))
+    assert not may_read_clock("SELECT age(hired_on, born_on) FROM erp.people")

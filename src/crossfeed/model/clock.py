@@ -2,6 +2,7 @@
 
 import re
 
+from crossfeed.model.dialects import PostgresSql
 from crossfeed.model.schema import Column, TableDescription, TableSchema
 
 CLOCK_SOURCE = "clock"
@@ -39,8 +40,12 @@ CLOCK_FUNCTIONS = {
 _CLOCK_NAME_PATTERN = re.compile(
     rf'\b({"|".join(CLOCK_KEYWORDS)})\b|\b({"|".join(CLOCK_FUNCTIONS)})"?\s*(\(|--|/\*)', re.IGNORECASE
 )
+_AGE_PATTERN = re.compile(r'\bage"?\s*(\(|--|/\*)', re.IGNORECASE)
+"""PostgreSQL's `age` of one argument reads `current_date`."""
 
 
 def may_read_clock(sql: str) -> bool:
     """A false match, as in a comment, costs only an idle capture process."""
-    return bool(_CLOCK_NAME_PATTERN.search(sql))
+    return bool(
+        _CLOCK_NAME_PATTERN.search(sql) or (isinstance(sql, PostgresSql) and _AGE_PATTERN.search(sql))
+    )

@@ -24,7 +24,12 @@ class PostgresSql(str):
 
 
 class TranslatedSql(str):
-    """The DuckDB SQL with the meaning of a `PostgresSql`. Its type `FLOAT` has 4 bytes."""
+    """The DuckDB SQL with the meaning of a `PostgresSql`. Its type `FLOAT` has 4 bytes.
+
+    `varchar_names` has the outputs of the type `varchar`, which that SQL does not distinguish from `text`.
+    """
+
+    varchar_names: frozenset[str] = frozenset()
 
 
 class InputTable(NamedTuple):

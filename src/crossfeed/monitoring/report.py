@@ -14,8 +14,8 @@ from crossfeed.model.status import LAGGING_THRESHOLD, MAX_LAG_SECONDS, EgressTot
 from crossfeed.storage.verification_record import TableVerification
 
 STATUS_KEY = "status"
-NO_COORDINATOR_MESSAGE = "no coordinator is active"
 """The metadata key under which the active coordinator publishes a `PipelineStatus` every second."""
+NO_COORDINATOR_MESSAGE = "no coordinator is active"
 
 ViewState = Literal["backfilling", "loading", "fresh", "lagging", "stale"]
 
@@ -164,7 +164,8 @@ class PipelineStatus(msgspec.Struct, frozen=True):
         ]
         for view in self.views:
             if view.error:
-                problems.append(f"view {view.name!r} has stopped: {view.error}")
+                state = "has stopped" if view.name in published_names else "is not built yet"
+                problems.append(f"view {view.name!r} {state}: {view.error}")
             elif view.name not in published_names:
                 problems.append(f"view {view.name!r} is backfilling")
             elif view.state == "loading":

@@ -52,6 +52,7 @@ DescribeTable = Callable[[str, Sequence[str]], TableDescription]
 
 MAX_RELATION_COUNT = 256
 
+_TRANSLATED_TABLE_PATTERN = re.compile(r'Binder Error: Referenced table "crossfeed_t\d+"')
 _UNKNOWN_NAME_PATTERN = re.compile(r'Binder Error: Referenced|".*" is not a column of')
 
 
@@ -97,7 +98,16 @@ class Binder:
 
     def _bind_named_view(self, view_name: str) -> Query:
         with name_view_in_errors(view_name):
-            query = self._bind_query(self._queries[view_name], {})
+            try:
+                query = self._bind_query(self._queries[view_name], {})
+            except ConfigError as error:
+                if not _TRANSLATED_TABLE_PATTERN.match(error.message):  # PostgreSQL has resolved that name.
+                    raise
+                raise build_refusal(
+                    "this reference from a subquery to an enclosing query",
+                    "Join to the subquery instead. A correlated one cannot be in the FROM of another, "
+                    "nor have a window or DISTINCT beside GROUP BY.",
+                ) from None
             _check_distinct_names([name for name, _ in query.outputs])
             return query
 

@@ -70,7 +70,7 @@ class ClockExpression:
             return scalar
         sql = scalar.format_sql(self._name_variable)
         node = self._sandbox.parse_query(f"SELECT {sql}")["select_list"][0]
-        return replace(scalar, parts=self._bind_node(self._rewrite_node(node, False)).parts, conjuncts=())
+        return replace(scalar, parts=self._bind_node(self._rewrite_node(node)).parts, conjuncts=())
 
     def _name_variable(self, variable: Variable) -> str:
         name = self._names.setdefault(variable, f"variable{len(self._names)}")
@@ -83,22 +83,41 @@ class ClockExpression:
     def _build_node(self, template: str, *operands: Node) -> Node:
         return self._builder.build_term(template, *map(Term, operands)).node
 
-    def _rewrite_node(self, node: Node, is_in_try: bool) -> Node:
+    def _rewrite_node(self, node: Node, is_in_try: bool = False, is_in_lambda: bool = False) -> Node:
+        """An error in a variable blocks the view even in `TRY`, or in a lambda that is never called.
+
+        So those get no threshold tests, whose results can be errors.
+        """
         if not has_clock_call(node):
             return node
-        if _is_clock_value(node) and _can_store(value := self._bind_node(node)):
-            return build_column_reference(self._name_variable(self._add_value(value)))
-        if test := self._rewrite_comparison(node, is_in_try):
+        if _is_clock_value(node) and _can_store(self._bind_node(node)):
+            return (
+                self._extract_with_failure(node) if is_in_try or is_in_lambda else self._extract_value(node)
+            )
+        if not (is_in_try or is_in_lambda) and (test := self._rewrite_comparison(node)):
             return test
         is_in_try |= node["type"] == "OPERATOR_TRY"
-        return map_children(self._truncate_clock_values(node), lambda x: self._rewrite_node(x, is_in_try))
+        is_in_lambda |= node["class"] == "LAMBDA"
+        return map_children(
+            self._truncate_clock_values(node),
+            lambda child: self._rewrite_node(child, is_in_try, is_in_lambda),
+        )
 
-    def _rewrite_comparison(self, node: Node, is_in_try: bool) -> Node | None:
+    def _extract_value(self, node: Node) -> Node:
+        return build_column_reference(self._name_variable(self._add_value(self._bind_node(node))))
+
+    def _extract_with_failure(self, node: Node) -> Node:
+        """Return an expression that fails if `node` does, and whose variables have no errors."""
+        templates = ("coalesce(TRY(CAST($1 IS NULL AS VARCHAR)), 'an expression of now() failed')", "TRY($1)")
+        outcome, value = (self._extract_value(self._build_node(item, node)) for item in templates)
+        return self._build_node("CASE WHEN NOT CAST($1 AS BOOLEAN) THEN $2 END", outcome, value)
+
+    def _rewrite_comparison(self, node: Node) -> Node | None:
         if node["type"] == "COMPARE_BETWEEN":
             operands = node["input"], node["lower"], node["upper"]
             types = {self._builder.find_type(Term(operand)) for operand in operands}
             if types <= {*TIME_TYPES} or types <= {"INTEGER", "BIGINT"} or types == {"INTERVAL"}:
-                return self._rewrite_node(self._build_node("$1 >= $2 AND $1 <= $3", *operands), is_in_try)
+                return self._rewrite_node(self._build_node("$1 >= $2 AND $1 <= $3", *operands))
         if (operator := _OPERATORS.get(node["type"])) is None:
             return None
         sides = node["left"], node["right"]
@@ -107,7 +126,7 @@ class ClockExpression:
             if not (self._is_row_value(left) and _is_clock_value(right)):
                 continue
             keys = convert_to_ordered_type(self._bind_node(left), self._bind_node(right), self._sandbox)
-            if keys is None or (is_in_try and keys[0].is_fallible):
+            if keys is None:
                 return None
             operators, template = {"=": ((">=", "<="), "$1 AND $2"), "<>": (("<", ">"), "$1 OR $2")}.get(
                 text, ((text,), "$1")

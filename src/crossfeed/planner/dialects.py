@@ -37,6 +37,8 @@ def translate_views(
                 for n, value in outputs.outputs
             )
             varchar_names = frozenset(n for n, value in outputs.outputs if value.is_varchar)
+            if isinstance(input_sql := translated[name], TranslatedSql):
+                varchar_names = input_sql.varchar_names
             return InputTable(path, tuple(columns), varchar_names=varchar_names)
 
         for name in parse_views(view_name, view_sql, sandbox):
@@ -44,7 +46,7 @@ def translate_views(
                 with name_view_in_errors(name):
                     paths = dict.fromkeys(item.path for item in find_table_names(sql))
                     tables = tuple(map(describe_input, paths))
-                    translated[name] = TranslatedSql(pkgutil.resolve_name(_TRANSLATOR)(sql, tables))
+                    translated[name] = pkgutil.resolve_name(_TRANSLATOR)(sql, tables)
     return translated
 
 

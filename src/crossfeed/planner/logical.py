@@ -281,3 +281,12 @@ def rewrite_views(view: LogicalView, rewrite: Callable[[LogicalView], LogicalVie
         return replace(relation, source=rewrite_view(relation.source))
 
     return rewrite_view(view)
+
+
+def is_infallible_filter(step: Predicate | LeftJoin, scan: Scan | Derived) -> bool:
+    """Return whether `step` is a condition that reads only `scan`, and may precede any other."""
+    return (
+        isinstance(step, Predicate)
+        and not step.condition.is_fallible
+        and set(scan.variables.values()).issuperset(step.condition.variables)
+    )

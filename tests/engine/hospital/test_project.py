@@ -106,7 +106,7 @@ class Hospital:
         for name, (_, key_count, _) in TABLES.items():
             keys = self._random.sample(range(key_count), round(changed_share * key_count))
             rows = {key: self._create_row(name, key) for key in keys}
-            is_deleted = np.array([self._random.random() < 0.15 for _ in keys])
+            is_deleted = np.array([self._random.random() < 0.15 for _ in keys], np.bool_)
             operations = np.where(is_deleted, Operation.DELETE, Operation.UPSERT).astype(np.uint8)
             self._changes[name] = Changes(self._build_table(name, rows.values()), operations)
             self._rows[name] |= rows | dict.fromkeys(np.array(keys)[is_deleted].tolist())

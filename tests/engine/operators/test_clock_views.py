@@ -214,3 +214,25 @@ def test_column_hides_the_keyword_of_its_name():
 def test_time_is_never_a_constant_of_the_plan(value):
     with pytest.raises(ConfigError, match=r"now\(\)|age\(\)"):
         load_hourly_rows(f"SELECT {value} AS x FROM db.t")
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "TRY(day < make_date(year(now()), 2, day(now())))",
+        "TRY(coalesce(id // (day(now()) - 30), 7))",
+        "TRY(coalesce(id, 10 // (day(now()) - 30)))",
+        "TRY(coalesce(id + nullif(day(now()), 30), 7))",
+        "TRY(CAST(current_date - day AS INTEGER) > 3)",
+        "list_transform(range(id - 1), lambda x: CAST(text AS DATE) < current_date)",
+    ],
+)
+def test_error_in_try_or_in_an_unused_lambda_does_not_block_the_view(value):
+    rows = "VALUES (1, '-infinity', 'unknown'), (2, '2024-02-20', '2024-02-01')"
+    tables = LiteralTables(t=("id BIGINT; day DATE; text VARCHAR", 10**6, rows))
+    view = ClockedTables(tables, f"SELECT id, ({value})::VARCHAR AS x FROM db.t")
+    cluster = LocalCluster(view.plan, 1)
+    for day_count in (0, 5, 0):
+        view.time = START_TIME + day_count * 24 * HOUR
+        cluster.apply(view.build_upserts())
+        assert count_view_rows(cluster) == view.compute_expected_rows()

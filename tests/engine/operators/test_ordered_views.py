@@ -161,6 +161,14 @@ def test_range_join_tests_only_nearby_pairs(kind, is_enabled, pair_counts, monke
     assert 0 < sum(pair_counts) <= 40 * 1000 if is_enabled else sum(pair_counts) >= 1000**2
 
 
+@pytest.mark.parametrize("condition", ["AND a.id < 6", "WHERE b.id IS NULL OR b.id > 250"])
+def test_range_join_applies_the_filters_that_precede_its_padding(condition, pair_counts):
+    tables = LiteralTables(t=("id BIGINT; high BIGINT", 1000, "SELECT range, range + 99 FROM range(300)"))
+    sql = f"SELECT a.id, b.id AS x FROM db.t a LEFT JOIN db.t b ON a.id BETWEEN b.id AND b.high {condition}"
+    assert count_view_rows(tables.load_view(sql)) == tables.compute_expected_rows(sql)
+    assert condition.startswith("WHERE") or sum(pair_counts) < 300 * 99
+
+
 @pytest.mark.parametrize("is_enabled", [True, False])
 @pytest.mark.parametrize("keys", ["", "b.k = a.k AND"])
 def test_band_join_tests_only_nearby_pairs(keys, is_enabled, pair_counts, monkeypatch):

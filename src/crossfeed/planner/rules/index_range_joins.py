@@ -18,7 +18,16 @@ from typing import NamedTuple
 
 from crossfeed.planner.bands import TIME_TYPES, convert_to_integer
 from crossfeed.planner.clauses.derived import build_aggregate, build_copy, build_equalities, build_unnest
-from crossfeed.planner.logical import Block, Derived, LeftJoin, LogicalView, Predicate, Scan, rewrite_blocks
+from crossfeed.planner.logical import (
+    Block,
+    Derived,
+    LeftJoin,
+    LogicalView,
+    Predicate,
+    Scan,
+    is_infallible_filter,
+    rewrite_blocks,
+)
 from crossfeed.planner.scalar import Scalar, Variable, compose_scalar
 
 MIN_ROW_COUNT = 100
@@ -67,13 +76,16 @@ def _find_joined_variables(scan: Scan | Derived, block: Block) -> set[Variable]:
 def _rewrite_left_join(join: LeftJoin, block: Block) -> LeftJoin:
     right = _rewrite_block(join.right)
     has_equality = any(item.keys for item in join.predicates)
-    if not has_equality and (result := _add_pairs(right, block.scans, join.predicates)):
+    if not has_equality and (result := _add_pairs(right, block.scans, join.predicates, block.steps)):
         return replace(join, right=result[0], predicates=(*result[1], *join.predicates))
     return replace(join, right=right)
 
 
 def _add_pairs(
-    right: Block, left_scans: Sequence[Scan | Derived], predicates: Sequence[Predicate]
+    right: Block,
+    left_scans: Sequence[Scan | Derived],
+    predicates: Sequence[Predicate],
+    left_steps: Sequence[Predicate | LeftJoin] = (),
 ) -> tuple[Block, tuple[Predicate, ...]] | None:
     """Return `right` joined to the pairs, and the equalities that join one of `left_scans` to that."""
     for item in _find_ranges(predicates):
@@ -81,8 +93,12 @@ def _add_pairs(
             left, own = _find_scan(left_scans, left_values), _find_scan(right.scans, right_values)
             if not (left and own) or min(left.estimated_row_count, own.estimated_row_count) < MIN_ROW_COUNT:
                 continue
-            value_scan, range_scan = (left, own) if len(left_values) == 1 else (own, left)
-            pairs, keys = _build_pairs(item, value_scan, range_scan)
+            # One of `left_steps` that reads `own` follows the padding, so it must not remove matches.
+            inputs = (
+                _filter_scan(left, (*left_steps, *predicates)),
+                _filter_scan(own, (*right.steps, *predicates)),
+            )
+            pairs, keys = _build_pairs(item, *(inputs if len(left_values) == 1 else inputs[::-1]))
             keys_by_value = dict(zip(item, keys, strict=True))
             own_equalities, equalities = (
                 build_equalities([(value, keys_by_value[value]) for value in values], pairs)
@@ -90,6 +106,11 @@ def _add_pairs(
             )
             return Block((*right.scans, *pairs.scans), (*right.steps, *own_equalities)), equalities
     return None
+
+
+def _filter_scan(scan: Scan | Derived, steps: Sequence[Predicate | LeftJoin]) -> Block:
+    """A row that a condition on its own table excludes needs no pairs, and its errors must not block."""
+    return Block((scan,), tuple(step for step in steps if is_infallible_filter(step, scan)))
 
 
 def _find_scan(scans: Sequence[Scan | Derived], values: Sequence[Scalar]) -> Scan | Derived | None:
@@ -117,12 +138,10 @@ def _find_ranges(predicates: Sequence[Predicate]) -> Iterator[_Range]:
             yield _Range(value, low, high)
 
 
-def _build_pairs(
-    item: _Range, value_scan: Scan | Derived, range_scan: Scan | Derived
-) -> tuple[Block, list[Scalar]]:
+def _build_pairs(item: _Range, value_input: Block, range_input: Block) -> tuple[Block, list[Scalar]]:
     """Return each distinct value with each distinct range that has it, and those three integers."""
-    values, [value] = _list_distinct(Block((value_scan,)), [item.value])
-    ranges, [low, high] = _list_distinct(Block((range_scan,)), [item.low, item.high])
+    values, [value] = _list_distinct(value_input, [item.value])
+    ranges, [low, high] = _list_distinct(range_input, [item.low, item.high])
     bit_count = compose_scalar("BIGINT", "length(bin(", high, " - ", low, "))")
     shift = compose_scalar(
         "BIGINT",

@@ -14,7 +14,16 @@ from crossfeed.model.schema import TableDescription
 from crossfeed.planner.clauses.derived import TRUE, build_equalities, build_single_row, build_threshold
 from crossfeed.planner.clock_calls import reads_clock
 from crossfeed.planner.clock_expressions import ClockExpression, ThresholdTest
-from crossfeed.planner.logical import Block, Derived, LeftJoin, LogicalView, Predicate, Scan, rewrite_views
+from crossfeed.planner.logical import (
+    Block,
+    Derived,
+    LeftJoin,
+    LogicalView,
+    Predicate,
+    Scan,
+    is_infallible_filter,
+    rewrite_views,
+)
 from crossfeed.planner.sandbox import CLOCK_CALL, Sandbox
 from crossfeed.planner.scalar import Scalar, Variable, compose_scalar
 
@@ -70,7 +79,7 @@ class _BlockRewriter:
             if tests := {
                 test: result for test, result in self._table_tests.items() if _has_variables(scan, test.value)
             }:
-                filters = [step for step in steps if _is_infallible_filter(step, scan)]
+                filters = [step for step in steps if is_infallible_filter(step, scan)]
                 steps = [step for step in steps if step not in filters]
                 [scans[index]] = self._add_thresholds(Block((scan,), tuple(filters)), tests).scans
         block = self._add_thresholds(Block(tuple(scans), tuple(steps)), self._joined_tests)
@@ -148,14 +157,6 @@ def _bind_clock_value(value: Scalar, clock: Scan) -> Scalar:
 
 def _has_variables(scan: Scan | Derived, scalar: Scalar) -> bool:
     return set(scan.variables.values()).issuperset(scalar.variables)
-
-
-def _is_infallible_filter(step: _Step, scan: Scan | Derived) -> bool:
-    return (
-        isinstance(step, Predicate)
-        and not step.condition.is_fallible
-        and _has_variables(scan, step.condition)
-    )
 
 
 def _rewrite_predicate(predicate: Predicate, rewrite_operand: Callable[[Scalar], Scalar]) -> Predicate:

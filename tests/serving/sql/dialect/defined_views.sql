@@ -16,3 +16,4 @@ SELECT d::date, count(f.order_id) FROM generate_series(date '2023-10-31', curren
 SELECT order_id, created_at + quantity * interval '1 day 1 hour' AS due_at, coalesce(rate, 0) AS rate, city::char(8) AS code FROM freight WHERE order_id < 50
 SELECT count(*) FROM freight WHERE created_at < now() - interval '30 days' AND due_date >= date_trunc('month', current_date) - interval '3 months'
 SELECT current_date - due_date > 30 AS is_late, now() - created_at <= interval '1 month' AS is_recent, count(*) FROM freight GROUP BY 1, 2
+SELECT order_id, age(now(), created_at) AS a, age(due_date, created_at - order_id * interval '7 hours') AS b, age(shipped_at - order_id * interval '1 day 5 hours', timestamp '2020-03-31 12:00') AS c FROM freight

@@ -60,9 +60,7 @@ class ReferenceDatabase:
 
 def copy_relation(relation, connection, table):
     """Create `table` in PostgreSQL with the rows of the DuckDB `relation`."""
-    columns = dict(
-        zip(map(quote_identifier, relation.columns), map(str, relation.types), strict=True)
-    )
+    columns = dict(zip(map(quote_identifier, relation.columns), map(str, relation.types), strict=True))
     definitions = [f"{column} {_get_postgres_type(sql_type)}" for column, sql_type in columns.items()]
     connection.execute(f"CREATE TABLE {table} ({', '.join(definitions)})")
     rows = relation.select(", ".join(map(build_input_text, columns, columns.values()))).fetchall()

@@ -1,5 +1,6 @@
 """A view in PostgreSQL's dialect has the rows of a real PostgreSQL, or is refused."""
 
+import msgspec
 import pytest
 
 from crossfeed.model.clock import CLOCK_DESCRIPTION
@@ -8,6 +9,8 @@ from crossfeed.model.errors import ConfigError
 from crossfeed.model.operations import Threshold
 from crossfeed.planner.planner import plan_view
 from crossfeed.planner.references import find_references
+from tests.engine.literal_tables import LiteralTables, count_view_rows
+from tests.engine.local_cluster import LocalCluster
 from tests.planner.catalog import TABLES, create_describer
 from tests.seeds import FIRST_SEED
 from tests.serving.sql.dialect.defined_views import DefinedViews
@@ -64,6 +67,11 @@ def plan_postgres_sql(sql, **other_views):
         ("$1::int", "query parameter"),
         ("(SELECT count(*) FROM pg_catalog.pg_class)", "pg_catalog.pg_class does not exist"),
         ("(SELECT max(outline) FROM erp.sites)", '"outline" of erp.sites cannot be read'),
+        ('status COLLATE "C"', 'the collation "C" of the column "x"'),
+        (
+            "(SELECT n FROM (SELECT order_id n FROM erp.orders o WHERE o.parent_id = orders.order_id) s)",
+            "this reference from a subquery to an enclosing query is not supported",
+        ),
         ("amont", 'view "report": column "amont" does not exist'),
     ],
 )
@@ -98,3 +106,18 @@ def test_references_follow_the_names_of_postgres():
     assert len(plan_postgres_sql(sql, **others).mirrors) == 3
     digests = {find_references("v", {"v": kind("SELECT 1 / 2 FROM a.b")}) for kind in (str, PostgresSql)}
     assert len(digests) == 2
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"), [("(t || '')::varchar", True), ("t", True), ("t::text", False), ("t || ''", False)]
+)
+def test_reader_compares_a_varchar_output_with_char_as_postgres_does(value, expected):
+    tables = LiteralTables(t=("id BIGINT; t VARCHAR", 1, "VALUES (1, 'a ')"))
+    table = msgspec.structs.replace(tables.descriptions[0], varchar_columns=frozenset(["t"]))
+    view_sql = {
+        "staging": PostgresSql(f"SELECT {value} AS code FROM db.t"),
+        "report": PostgresSql("SELECT code = 'a'::char(3) AS is_equal FROM staging"),
+    }
+    cluster = LocalCluster(plan_view("report", view_sql, create_describer([table])), 1)
+    tables.upsert_tables(cluster)
+    assert count_view_rows(cluster) == {(expected,): 1}

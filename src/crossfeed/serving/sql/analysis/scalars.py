@@ -15,7 +15,7 @@ from crossfeed.serving.wire.pg_types import ARRAY_TYPES, BOOL, INT4, JSONB, TEXT
 _JSONB_EXTRACT_PATH_OID = 3217
 # These collations all sort by bytes, but the second group knows only ASCII letters.
 _UNICODE_COLLATION_OIDS = ("100", "811")
-_ASCII_COLLATION_OIDS = ("950", "951", "962")
+ASCII_COLLATION_OIDS = ("950", "951", "962")
 _READS_CHARACTER_CLASSES = re.compile(r"lower|upper|initcap|casefold|icn?like|regex|substring")
 _CLOCK_FUNCTIONS = ("now()", "transaction_timestamp()")
 # The overloads with two arguments, which these call with `current_date`.
@@ -217,7 +217,7 @@ class ScalarConverter(ABC):
         return Operation(self._get_type(node["resulttype"]), (self._convert_scalar(node["arg"]),), kind)
 
     def _convert_collation(self, node: RawNode) -> Scalar:
-        if node["collOid"] not in _UNICODE_COLLATION_OIDS + _ASCII_COLLATION_OIDS:
+        if node["collOid"] not in _UNICODE_COLLATION_OIDS + ASCII_COLLATION_OIDS:
             raise_unsupported("a collation that does not sort by code point")
         return self._convert_scalar(node["arg"])
 
@@ -266,5 +266,5 @@ class ScalarConverter(ABC):
 
 
 def _check_collation(call: RawNode, function_name: str) -> None:
-    if call["inputcollid"] in _ASCII_COLLATION_OIDS and _READS_CHARACTER_CLASSES.search(function_name):
+    if call["inputcollid"] in ASCII_COLLATION_OIDS and _READS_CHARACTER_CLASSES.search(function_name):
         raise_unsupported(f'{function_name} under the collation "C"')

@@ -33,6 +33,7 @@ _SOURCE_TYPES = {"numeric": NUMERIC_SOURCE_TYPE, "bpchar": PADDED_CHAR, "citext"
 _CLOCK_TYPES = ("timestamptz", "timestamp", "date", "time")
 _INPUT_ORDER = "an aggregate, a window or a LIMIT that depends on the order of its input rows"
 _TIME_SERIES = [f"generate_series({name},{name},interval)" for name in ("timestamp", "timestamptz")]
+_AGES = [f"age({name},{name})" for name in ("timestamp", "timestamptz")]
 _DIFFERENCES = ("date_mi", "timestamp_mi", "timestamptz_mi")
 
 
@@ -83,6 +84,8 @@ class ViewEmitter(QueryEmitter):
             raise_unsupported(f"the non-deterministic function {function.signature}")
         if function.name in _DIFFERENCES and any("now()" in item.sql for item in arguments):
             return _subtract_times(arguments, result_type)
+        if function.signature in _AGES:
+            return _build_age(arguments, result_type)
         if function.signature in _TIME_SERIES and _is_positive_interval(arguments[2]):
             return self._build_unnest(_build_time_series(*arguments))
         return super()._emit_call(function, arguments, result_type, operator, is_variadic)
@@ -118,8 +121,18 @@ def _subtract_times(operands: Sequence[Expression], result_type: PgType) -> Expr
     """Return the form that the planner solves for the row's time. In UTC, every day has 24 hours."""
     if result_type.name == "interval":
         return Expression(f"({operands[0].sql} - {operands[1].sql})", result_type)
-    left, right = (f"CASE WHEN isinf({x.sql}) THEN {INFINITY_ERROR} ELSE {x.sql} END" for x in operands)
+    left, right = map(_require_finite, operands)
     return Expression(f"CAST({left} - {right} AS INTEGER)", result_type)
+
+
+def _build_age(operands: Sequence[Expression], result_type: PgType) -> Expression:
+    """Only DuckDB's `age` of two `TIMESTAMP` values borrows days as PostgreSQL's does. A view is in UTC."""
+    left, right = (f"CAST({_require_finite(item)} AS TIMESTAMP)" for item in operands)
+    return Expression(f"age({left}, {right})", result_type)
+
+
+def _require_finite(time: Expression) -> str:
+    return f"CASE WHEN isinf({time.sql}) THEN {INFINITY_ERROR} ELSE {time.sql} END"
 
 
 def _format_column(name: str, value: Expression) -> str:

@@ -13,7 +13,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
-from crossfeed.model.dialects import InputTable, PostgresSql
+from crossfeed.model.dialects import InputTable, PostgresSql, TranslatedSql
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier
@@ -23,8 +23,10 @@ from crossfeed.planner.syntax import MAX_SQL_LENGTH, build_refusal
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError, SqlState, limit_nesting
 from crossfeed.serving.sql.analysis.conversion import convert_tree
+from crossfeed.serving.sql.analysis.node_text import parse_node_text
+from crossfeed.serving.sql.analysis.scalars import ASCII_COLLATION_OIDS
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
-from crossfeed.serving.sql.postgres.analyzer import Analyzer, Caller
+from crossfeed.serving.sql.postgres.analyzer import Analysis, Analyzer, Caller
 from crossfeed.serving.sql.postgres.clock import ClockWordReplacer
 from crossfeed.serving.sql.postgres.relations import VARCHAR_TYPE, Relation
 from crossfeed.serving.sql.postgres.server import PostgresServer
@@ -74,11 +76,11 @@ def _get_server(program_directory: Path | None, process_id: int) -> _PrivateServ
 
 
 @functools.lru_cache(_CACHED_TRANSLATION_COUNT)
-def translate_view(sql: PostgresSql, tables: tuple[InputTable, ...]) -> str:
+def translate_view(sql: PostgresSql, tables: tuple[InputTable, ...]) -> TranslatedSql:
     """`tables` are those that `find_table_names` finds. Raises `ConfigError` for what is not supported."""
     try:
         with _get_server(sql.program_directory, os.getpid()).use_analyzer() as analyzer, limit_nesting():
-            return _rewrite_sql(_emit_view(analyzer, sql, tables))
+            return _emit_view(analyzer, sql, tables)
     except SqlError as error:
         if error.state.startswith(_TRANSIENT_STATE_CLASSES):
             raise TransientError(f"the PostgreSQL that analyzes views has failed: {error.message}") from None
@@ -94,7 +96,7 @@ def _build_dialect_refusal(construct: str) -> ConfigError:
     )
 
 
-def _emit_view(analyzer: Analyzer, sql: str, tables: Sequence[InputTable]) -> str:
+def _emit_view(analyzer: Analyzer, sql: str, tables: Sequence[InputTable]) -> TranslatedSql:
     def fetch_rows(query: str) -> list[list[str | None]]:
         with analyzer.borrow_connection(caller) as connection:
             return connection.fetch_rows(query)
@@ -116,6 +118,7 @@ def _emit_view(analyzer: Analyzer, sql: str, tables: Sequence[InputTable]) -> st
         oid: Table(_format_input(tables_by_relation[relation]), relation.columns)
         for oid, relation in analysis.relations.items()
     }
+    _check_output_collations(analysis)
     query = convert_tree(analysis.tree_text, analysis.sql, analysis.catalog)
     emitter = ViewEmitter(query.catalog, TranslationContext(inputs, fetch_rows, _SETTINGS, ""))
     result = emitter.emit_view(query.root, [column.name for column in analysis.columns])
@@ -126,7 +129,26 @@ def _emit_view(analyzer: Analyzer, sql: str, tables: Sequence[InputTable]) -> st
                 f"{alias}.{quote_identifier(name)}" in result for alias in emitter.list_aliases(inputs[oid])
             ):
                 raise ConfigError(f'the column "{name}" of {".".join(table.path)} cannot be read: {reason}')
-    return result
+    translated = TranslatedSql(_rewrite_sql(result))
+    translated.varchar_names = frozenset(
+        item.name for item in analysis.columns if item.type.name == "varchar"
+    )
+    return translated
+
+
+def _check_output_collations(analysis: Analysis) -> None:
+    """A stored column has no collation, so its readers would compute `lower` under the default one."""
+    for entry, column in zip(
+        parse_node_text(analysis.tree_text)["targetList"], analysis.columns, strict=False
+    ):
+        fields = (
+            key for key in entry["expr"] if key.endswith(("collid", "collOid")) and key != "inputcollid"
+        )
+        if any(entry["expr"][key] in ASCII_COLLATION_OIDS for key in fields):
+            raise ConfigError(
+                f'the collation "C" of the column "{column.name}" is not supported in a view',
+                "Remove COLLATE. Text sorts by code point without it.",
+            )
 
 
 def _get_relation(path: Sequence[str]) -> Relation:
