@@ -253,3 +253,21 @@ def test_backfill_overlaps_staging_joins_and_flushes_and_commits_only_durable_ch
     assert record.mirror_sets[1].loaded_chunk_counts == {"orders/0": chunk_count}
     assert (record.next_row_id, record.manifest.sequence) == (1 + 10 * chunk_count, chunk_count)
     assert record.mirror_sets[1].version is None
+
+
+@pytest.mark.parametrize("needs_step", [False, True])
+def test_backfill_without_a_stored_chunk_commits_one_empty_version(tmp_path, needs_step):
+    async def run_step(request, reply_type):
+        return StepDone((), 1) if isinstance(request, RunStep) else Done()
+
+    async def plan_chunks(parent):
+        has_step = parent.needs_step and chain.store.record.version < 5
+        return PlannedVersion([PlannedStep()], parent) if has_step else None
+
+    objects = LocalObjectStore(tmp_path / "objects")
+    objects.run_step = run_step
+    chain = create_chain(PipelineStorage("pipeline", SqliteMetadataStore(tmp_path / "metadata"), objects))
+    base = replace(chain.store.record, needs_step=needs_step)
+    first = PlannedVersion([PlannedStep()], base)
+    asyncio.run(chain.commit_versions(base, first, None, lambda: None, plan_chunks))
+    assert chain.store.record.manifest.sequence == 1

@@ -184,7 +184,8 @@ class VersionChain:
             compute_version = functools.partial(self._compute_version, attempts, fallback_workers)
             is_reversible, prefetcher = len(first.steps) <= MAX_REVERSIBLE_STEP_COUNT, None
             if plan_chunks and is_reversible:
-                prefetcher = ChunkPrefetcher(first.record, plan_chunks, self._start_prefetch)
+                parent_record = replace(first.record, needs_step=False)  # `first` runs that step.
+                prefetcher = ChunkPrefetcher(parent_record, plan_chunks, self._start_prefetch)
                 attempts.callback(prefetcher.close)
 
             async def compute_successor(
