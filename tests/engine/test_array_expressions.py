@@ -163,3 +163,17 @@ def test_common_expression_needs_no_query(sql):
         for t, v in VALUES.items()
     ]
     assert len(ArrayExpression(sql, list(VALUES), open_private_database()).evaluate(columns, 1)) == 1
+
+
+@pytest.mark.parametrize("digit_count", [0, 1, 2, 6])
+def test_double_near_a_half_is_rounded_as_in_duckdb(digit_count):
+    """2.675 is stored as less than that, but its product with 100 is exactly 267.5."""
+    database, sql = open_private_database(arrow_large_buffer_size=True), f"round(a0, {digit_count})"
+    values = pa.array([number / 10 ** (digit_count + 1) for number in range(-5005, 5005, 10)])
+    expected = database.from_arrow(pa.table([values], ["a0"])).project(sql).to_arrow_table()[0]
+    try:
+        actual = ArrayExpression(sql, ["DOUBLE"], database).evaluate([values], len(values))
+    except UnsupportedError:
+        assert digit_count > 0
+    else:
+        assert actual.to_pylist() == expected.to_pylist()

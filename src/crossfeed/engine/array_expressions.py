@@ -44,6 +44,7 @@ _NUMBER_FUNCTIONS = {
     "signbit": np.signbit,
 }
 _MAX_LIST_LENGTH, _MAX_ROUNDED_DIGIT_COUNT = 16, 15
+_MAX_SCALED_DOUBLE = 2**44
 _MAX_DOUBLE_LENGTH = 300  # A shorter text can neither overflow nor underflow.
 _NONFINITE_TEXTS = ("NaN", "Infinity", "-Infinity")
 
@@ -278,8 +279,11 @@ def _round_number(name: str, result_type: _Type, value: _Value, digits: _Value |
     if value.type.name.startswith("DECIMAL"):
         _require(result_type.limit and result_type.scale == min(digit_count, value.type.scale))
         return _cast_value(value, result_type)
-    _require(result_type == value.type == _DOUBLE and np.abs(value.data).max() < _MAX_EXACT_DOUBLE)
-    fractions, integers = np.modf(np.abs(value.data * 10.0**digit_count))
+    _require(result_type == value.type == _DOUBLE)
+    _require(np.abs(value.data).max() < _MAX_SCALED_DOUBLE / 10**digit_count)
+    fractions, integers = np.modf(scaled := np.abs(value.data * 10.0**digit_count))
+    # The product is inexact: 2.675 * 100 gives 267.5, but DuckDB rounds 2.675 to 2.67.
+    _require(digit_count == 0 or (np.abs(fractions - 0.5) > 8 * np.spacing(scaled)).all())
     data = np.copysign(integers + (fractions >= 0.5), value.data) / 10.0**digit_count
     return _Value(_DOUBLE, data, value.validity)
 
