@@ -298,6 +298,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A zero lost its sign, and a chain began without a transaction](serving/equal-values-in-queries.md)
 - [Queries failed in an expression that their guard excludes](serving/excluded-operands-in-queries.md)
 - [STOP-29: functions in the gateway's PostgreSQL, and planning, ignored statement_timeout](serving/fallback-timeout.md)
+- [Row filters, resumptions and names in SQL definitions](serving/filters-and-resumptions.md)
 - [A JSON path that DuckDB folds passed the depth guard](serving/folded-json-path.md)
 - [STOP-5: a full disk failed every query, and ended a restarted gateway](serving/full-disk-gateway.md)
 - [SEC-8: scalar functions had only a deny list](serving/function-allow-list.md)

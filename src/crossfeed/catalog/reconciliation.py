@@ -145,6 +145,8 @@ class _Reconciliation:
         added, next_build = assign_groups(
             self._config, added, self._definitions, self._stored, next_build, default_names
         )
+        drop_counts = self._stored.catalog.drop_counts
+        added = [replace(item, drop_count=drop_counts.get(item.name, 0)) for item in added]
         catalog = self._stored.catalog.replace_builds(
             sorted(definitions + added, key=lambda item: item.build)
         )

@@ -73,6 +73,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         is_excluded: An operator has failed, so the build is frozen and its group runs without its plan.
         is_isolated: It succeeds an excluded build, and so runs alone whatever its view's `group` is.
         reused_names: The relations of `plan` that earlier builds have added to the group.
+        drop_count: The entry of `Catalog.drop_counts` for `name`, when the build was added.
     """
 
     name: str
@@ -101,6 +102,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
     is_isolated: bool = False
     reused_names: frozenset[str] = frozenset()
     is_default_group: bool = False
+    drop_count: int = 0
 
     @property
     def group(self) -> int:
@@ -173,6 +175,7 @@ class Catalog(msgspec.Struct, frozen=True):
     `reloaded_views` were dropped to be loaded from their sources, so their next builds get no origin builds.
     `position_scopes` are, by view name or by the key of an export, those of its last build. They outlast it.
     `shared_mirrors` are the builds that views import.
+    `drop_counts` says how often a view of each name has been dropped. Its next view has higher versions.
     """
 
     definitions: tuple[ViewDefinition, ...] = ()
@@ -181,15 +184,22 @@ class Catalog(msgspec.Struct, frozen=True):
     reloaded_views: tuple[str, ...] = ()
     position_scopes: dict[str, PositionScopes] = {}
     shared_mirrors: tuple[ViewDefinition, ...] = ()
+    drop_counts: dict[str, int] = {}
 
     def list_builds(self) -> list[ViewDefinition]:
         """Return the views and the shared mirrors, oldest first."""
         return sorted([*self.definitions, *self.shared_mirrors], key=lambda item: item.build)
 
     def replace_builds(self, builds: Collection[ViewDefinition]) -> "Catalog":
+        definitions = tuple(item for item in builds if not item.is_shared_mirror)
+        old_names, new_names = (
+            {item.name for item in items if not item.is_removed} for items in (self.definitions, definitions)
+        )
+        drop_counts = {name: self.drop_counts.get(name, 0) + 1 for name in sorted(old_names - new_names)}
         return replace(
             self,
-            definitions=tuple(item for item in builds if not item.is_shared_mirror),
+            definitions=definitions,
+            drop_counts=self.drop_counts | drop_counts,
             shared_mirrors=tuple(item for item in builds if item.is_shared_mirror),
         )
 

@@ -4,11 +4,15 @@ import contextlib
 
 import psycopg
 import pytest
+from msgspec.structs import replace
 
 from crossfeed.config.gateway import UserConfig
 from crossfeed.serving.maintained import results
+from crossfeed.serving.sql.egress import EgressRow, encode_egress_variable
+from crossfeed.serving.sql.status import select_readable
+from crossfeed.serving.store.view_state import ViewState
 from crossfeed.serving.wire.startup import Authenticator, Login
-from tests.serving.gateway import DUCKDB_OPTIONS, Gateway, load_view
+from tests.serving.gateway import DUCKDB_OPTIONS, Gateway, build_status, load_view
 from tests.serving.shards import ShardedGateway
 
 pytestmark = [pytest.mark.integration, pytest.mark.slow]
@@ -137,6 +141,16 @@ def test_filter_that_does_not_bind_denies_access(gateway, user_name):
 def test_plans_and_unlisted_views_are_denied(gateway, sql, options):
     with connect(gateway, "emea", options) as connection, pytest.raises(psycopg.errors.InsufficientPrivilege):
         connection.execute(sql)
+
+
+@pytest.mark.parametrize("row_filters", [{}, {"sales": "id > 0"}])
+def test_row_filter_hides_backfill_and_egress_counts(row_filters):
+    login = Login("mo", frozenset(["sales"]), {}, row_filters=row_filters)
+    status = replace(build_status("sales", 1), message="40%, 40,000 rows read, about 5 min left")
+    views = select_readable({"sales": ViewState(status, None)}, login)
+    rows = [EgressRow(status.shards[0].source, 0, "log", 1, 2, 3, 0.0, 0.0)]
+    assert ("40,000" in views["sales"].status.message) == (not row_filters)
+    assert (encode_egress_variable(rows, views, login) == "[]") == bool(row_filters)
 
 
 @pytest.mark.parametrize(

@@ -21,13 +21,14 @@ crossfeed = { password = "x", is_admin = true }
 engineer = { password = "x", can_define_views = true }
 analyst = { password = "x" }
 emea = { password = "x", row_filters = { sales = "region = 'EMEA'" } }
+partner = { password = "x", row_filters = { quotas = "region = 'EMEA'" } }
 """
 
 
 class TeamShop(Shop):
     def __init__(self, url, directory, shard_count=0):
         super().__init__(url, directory)
-        self.shard_count, self.settings = shard_count, ""
+        self.shard_count, self.settings, self.gateway_settings = shard_count, "", GATEWAY_SETTINGS
         self.pipeline = ObservedPipeline(self.pipeline.config_path, query_node_count=2 * shard_count)
         self.pipeline.url += "?password=x"
 
@@ -43,7 +44,7 @@ class TeamShop(Shop):
     def write_config(self):
         super().write_config()
         with self.pipeline.config_path.open("a") as file:
-            file.write(f"{self.settings}[gateway]\nshard_count = {self.shard_count}{GATEWAY_SETTINGS}")
+            file.write(f"{self.settings}[gateway]\nshard_count = {self.shard_count}{self.gateway_settings}")
 
     def connect(self, user_name, **options):
         return psycopg.connect(self.pipeline.url, user=user_name, autocommit=True, **options)

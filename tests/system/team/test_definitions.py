@@ -90,6 +90,19 @@ def test_saved_query_applies_the_callers_rights(shop, engineer):
                 emea.execute(sql)
 
 
+def test_row_filter_of_a_saved_query_denies_access(shop, engineer):
+    sql = "SELECT DISTINCT region FROM sales"
+    with shop.connect("partner", options=DUCKDB_OPTIONS) as partner:
+        engineer.execute(f"CREATE MATERIALIZED VIEW quotas AS {sql}")
+        assert partner.execute("TABLE quotas").fetchall() == [("EMEA",)]
+        engineer.execute("DROP MATERIALIZED VIEW quotas")
+        engineer.execute("CREATE VIEW quotas AS SELECT * FROM (VALUES ('EMEA'), ('APAC')) t (region)")
+        engineer.execute("CREATE VIEW all_quotas AS TABLE quotas")
+        for name in ("quotas", "all_quotas"):
+            with pytest.raises(psycopg.errors.InsufficientPrivilege, match="row filter"):
+                partner.execute(f"TABLE {name}")
+
+
 def test_saved_query_of_a_source_serves_only_materialized_views(shop, engineer):
     engineer.execute("CREATE VIEW cheap AS SELECT id FROM shop.orders WHERE amount = 1")
     engineer.execute("CREATE MATERIALIZED VIEW cheap_ids AS TABLE cheap")
@@ -110,6 +123,7 @@ def test_saved_query_of_a_source_serves_only_materialized_views(shop, engineer):
         ("CREATE MATERIALIZED VIEW v AS SELECT id, random() AS r FROM shop.orders", "42P17"),
         ("CREATE VIEW v AS SELECT missing FROM shop.orders", "42P17"),
         ("CREATE VIEW v AS SELECT 1) a, (SELECT 2", "42601"),
+        ('CREATE MATERIALIZED VIEW "" AS SELECT id FROM shop.orders', "42601"),
         ("CREATE VIEW other.v AS SELECT 1", "0A000"),
         ("BEGIN; CREATE VIEW v AS SELECT 1", "25001"),
         ("CREATE TABLE v (a int)", "25006"),

@@ -1,12 +1,20 @@
 """A subscriber's sum of weights equals the view at each version, also with replicated query nodes."""
 
+import contextlib
 import random
 from collections import Counter
 
 import psycopg
 import pytest
 
-from tests.system.team.support import Subscriber, change_rows, compute_rows, run_team_shop, wait_for_version
+from tests.system.team.support import (
+    GATEWAY_SETTINGS,
+    Subscriber,
+    change_rows,
+    compute_rows,
+    run_team_shop,
+    wait_for_version,
+)
 
 pytestmark = [pytest.mark.system, pytest.mark.slow]
 
@@ -15,6 +23,16 @@ pytestmark = [pytest.mark.system, pytest.mark.slow]
 def shop(request, tmp_path_factory):
     with run_team_shop(tmp_path_factory.mktemp("shop"), shard_count=request.param) as shop:
         yield shop
+
+
+def fetch_resumption_state(subscriber):
+    """Return the SQLSTATE with which the resumption fails, or None."""
+    subscriber.open_cursor()
+    with contextlib.closing(subscriber.connection) as connection:
+        try:
+            connection.execute("FETCH changes")
+        except psycopg.Error as error:
+            return error.sqlstate
 
 
 def test_each_version_has_exactly_the_net_changes(shop):
@@ -81,6 +99,51 @@ def test_subscription_follows_a_replaced_view(shop):
             subscriber.read_until(2**62)
         subscriber.connection.close()
         engineer.execute("DROP MATERIALIZED VIEW amounts")
+
+
+def test_version_of_a_dropped_view_is_not_resumed(shop):
+    sql = "CREATE MATERIALIZED VIEW recreated AS SELECT id FROM shop.customers WHERE id = {}"
+    subscribers = []
+    with shop.connect("engineer") as engineer:
+        for key in (1, 2):
+            engineer.execute("DROP MATERIALIZED VIEW IF EXISTS recreated")
+            engineer.execute(sql.format(key))
+            subscribers.append(subscriber := Subscriber(shop, "analyst", "recreated"))
+            subscriber.read_until(0)
+            subscriber.connection.close()
+        old_subscriber, new_subscriber = subscribers
+        assert new_subscriber.version > old_subscriber.version + 100
+        assert fetch_resumption_state(new_subscriber) is None
+        assert fetch_resumption_state(old_subscriber) == "55000"
+        engineer.execute("DROP MATERIALIZED VIEW recreated")
+
+
+@pytest.mark.parametrize(
+    "rights", ["row_filters = { sales = 'amount > 9' }", "views = ['sales']"], ids=["replaced", "removed"]
+)
+def test_version_of_another_row_filter_is_not_resumed(shop, rights):
+    def has_new_rights():
+        with contextlib.suppress(psycopg.OperationalError), shop.connect(user_name) as connection:
+            return connection.execute("SELECT count(DISTINCT region) > 1 FROM sales").fetchone()[0]
+
+    def add_user(rights):
+        shop.gateway_settings = f"{GATEWAY_SETTINGS}{user_name} = {{ password = 'x', {rights} }}"
+        shop.write_config()
+        assert shop.pipeline.reload()
+
+    def open_subscriber():
+        with contextlib.suppress(psycopg.OperationalError):
+            return Subscriber(shop, user_name)
+
+    user_name = rights.split()[0]
+    add_user("""row_filters = { sales = "region = 'EMEA'" }""")
+    subscribers = [shop.pipeline.wait_for(open_subscriber), Subscriber(shop, "emea")]
+    for subscriber in subscribers:
+        subscriber.read_until(0)
+        subscriber.connection.close()
+    add_user(rights)
+    shop.pipeline.wait_for(has_new_rights)
+    assert list(map(fetch_resumption_state, subscribers)) == ["55000", None]
 
 
 def test_subscription_resumes_after_a_restart(shop):

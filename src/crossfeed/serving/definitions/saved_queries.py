@@ -83,6 +83,9 @@ def _check_use(name: str, view: SqlView, login: Login, dialect: str) -> None:
     """A query that reads no view has its data in its text, so it needs a right of its own."""
     if not view.view_names and not login.can_read(name):
         raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f"permission denied for view {name}")
+    if login.get_row_filter(name):
+        message = f"permission denied for view {name}: a row filter needs a materialized view"
+        raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, message)
     if view.reads_source:
         raise SqlError(
             SqlState.FEATURE_NOT_SUPPORTED,

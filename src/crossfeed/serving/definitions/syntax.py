@@ -49,6 +49,8 @@ def parse_view_name(stream: TokenStream) -> str:
     if any(part.kind not in (TokenKind.WORD, TokenKind.QUOTED_NAME) for part in parts):
         raise stream.build_syntax_error()
     *qualifiers, name = (part.value for part in parts)
+    if not name:
+        raise SqlError(SqlState.SYNTAX_ERROR, "zero-length delimited identifier")
     if qualifiers not in ([], ["public"], ["crossfeed", "public"]):
         message = f'views can be defined only in the schema "public", and not in "{".".join(qualifiers)}"'
         raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, message)

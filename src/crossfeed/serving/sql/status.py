@@ -17,18 +17,23 @@ from crossfeed.serving.wire.startup import Login
 
 _HIDDEN_CAUSE = "`crossfeed status` has the details, which only users who may read every view are shown"
 _PROGRESS_PATTERN = re.compile(r"[\w%, ]*\d rows read[\w, ]*|starting|its rows are being loaded")
+_ROW_COUNT_PATTERN = re.compile(r"\d[\d,]* rows read")
 
 
 def select_readable(views: ViewStates, login: Login) -> ViewStates:
     """Return the views that `login` may read, with only the messages that it may read."""
     if login.view_names is None:
         return views
-    return {name: _hide_messages(state) for name, state in views.items() if login.can_read(name)}
+    return {
+        name: _hide_messages(state, bool(login.get_row_filter(name)))
+        for name, state in views.items()
+        if login.can_read(name)
+    }
 
 
-def _hide_messages(state: ViewState) -> ViewState:
+def _hide_messages(state: ViewState, has_row_filter: bool) -> ViewState:
     """A cause can quote the keys and values of any table, row or column of the view's sources."""
-    view = state.status
+    view, message = state.status, _hide_cause(state.status.message)
     blocking, cells = (
         replace(
             sample, examples=tuple(replace(error, key="", cause=_HIDDEN_CAUSE) for error in sample.examples)
@@ -37,7 +42,7 @@ def _hide_messages(state: ViewState) -> ViewState:
     )
     view = replace(
         view,
-        message=_hide_cause(view.message),
+        message=_ROW_COUNT_PATTERN.sub("reading rows", message) if has_row_filter else message,
         shards=tuple(replace(shard, message=_hide_cause(shard.message)) for shard in view.shards),
         errors=ViewErrors(blocking, cells),
     )

@@ -1,6 +1,7 @@
 """The changes of one view, as one subscriber may see them."""
 
 import copy
+import hashlib
 import logging
 import time
 from collections.abc import Callable, Generator, Iterator, Sequence
@@ -23,7 +24,6 @@ from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.sharding.client import SnapshotLostError
 from crossfeed.serving.sql.access import QueryReferences
 from crossfeed.serving.sql.commands import build_query
-from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.sql.reader import SnapshotReader
 from crossfeed.serving.sql.settings import SessionSettings
 from crossfeed.serving.store.sharing import wait_for_owner
@@ -34,6 +34,7 @@ from crossfeed.serving.subscriptions.net_rows import WEIGHT, Tables, sum_weights
 from crossfeed.serving.wire.chunks import RowFormat
 from crossfeed.serving.wire.results import QueryResult
 from crossfeed.serving.wire.startup import Login
+from crossfeed.storage.subscription_records import BLOCK_VERSION_COUNT
 
 _MAX_REPLICA_ATTEMPT_COUNT = 3
 _logger = logging.getLogger(__name__)
@@ -64,6 +65,10 @@ class ChangeFeed:
         self._query = build_query(f"SELECT * FROM {VIEW_SCHEMA}.{quote_identifier(self._name)}")
         self._flags: Sequence[bool] = ()
         self._renewal_at = 0.0
+        self._row_filter = login.get_row_filter(self._name)
+        self._user_name = "" if login.is_anonymous else login.user_name
+        self._filter_digest = hashlib.blake2b(self._row_filter.encode(), digest_size=8).hexdigest()
+        self._recorded_block: tuple[int, int] | None = None
         try:
             self.columns = self._reader.describe_query(self._query)
             if self._name.lower() in context.definitions.saved_names:
@@ -86,8 +91,9 @@ class ChangeFeed:
             state = self._context.database.get_latest_views().get(self._name)
         self._reader.end_transaction()
         state = self._wait_for_version(0, None)
-        if after_version is not None and after_version != _get_version(state):
-            self._call_history(SubscriptionHistory.check_version, state.status, after_version)
+        if after_version is not None:
+            arguments = (state.status, after_version, self._user_name, self._filter_digest)
+            self._call_history(SubscriptionHistory.check_version, *arguments)
             state = self._wait_for_version(after_version, None)
         previous, columns = None, state.table and state.table.view.columns
         while True:
@@ -133,6 +139,13 @@ class ChangeFeed:
         if self._context.translation_cache.get(key) != value:  # Another subscriber may have done it.
             self._call_history(SubscriptionHistory.record_version, *arguments)
             self._context.translation_cache.put(key, value, 0, replaces=True)
+        if (
+            block := (status.snapshot_id.build, (status.version or 0) // BLOCK_VERSION_COUNT)
+        ) != self._recorded_block:
+            self._call_history(
+                SubscriptionHistory.record_filter, *arguments[:2], self._user_name, self._filter_digest
+            )
+            self._recorded_block = block
 
     def _call_history(self, method: Callable[..., Future[Any]], *arguments: Any) -> Any:
         assert self._context.subscription_history
@@ -151,9 +164,8 @@ class ChangeFeed:
             own_tables.append(chain(filter(None, [first, second]), tables))
             return QueryResult(self.columns, first or pa.table({}), None if second is None else tables)
 
-        row_filter = self._login.row_filters.get(fold_case(self._name))
         settings = (self._settings.dialect, self._settings.get_value("timezone"), *self._flags)
-        key = (ChangeFeed, old.status.snapshot_id, new.status.snapshot_id, row_filter, *settings)
+        key = (ChangeFeed, old.status.snapshot_id, new.status.snapshot_id, self._row_filter, *settings)
         result = self._context.result_cache.get_or_compute(("", key), compute_result, self._cancellation)
         if own_tables:
             yield from own_tables[0]

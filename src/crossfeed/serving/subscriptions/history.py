@@ -26,7 +26,12 @@ from crossfeed.storage.manifest import ManifestRef, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import read_view_snapshot
-from crossfeed.storage.subscription_records import find_manifest, store_version
+from crossfeed.storage.subscription_records import (
+    find_manifest,
+    read_filter_digests,
+    store_filter,
+    store_version,
+)
 
 RENEWAL_INTERVAL = 10.0
 MAX_RESUMED_ROW_COUNT = 100_000_000
@@ -63,12 +68,27 @@ class SubscriptionHistory(SharedObject):
                 self._writes[build, version] = now, write
             return self._writes[build, version][1]
 
-    def check_version(self, status: ViewStatus, version: int) -> Future[ManifestRef]:
-        return self._write_executor.submit(self._find_manifest, status, version)
+    def record_filter(self, build: int, version: int, user_name: str, digest: str) -> Future[None]:
+        return self._write_executor.submit(
+            store_filter, self._storage.metadata, build, version, user_name, digest
+        )
+
+    def check_version(self, status: ViewStatus, version: int, user_name: str, digest: str) -> Future[None]:
+        """Fail unless `user_name` has been sent `version`, and only with the row filter of `digest`."""
+        return self._write_executor.submit(self._check_version, status, version, user_name, digest)
 
     def load_versions(self, status: ViewStatus, version: int) -> Future[tuple[TableVersion, TableVersion]]:
         """Return the rows of `version`, and those of the later `status`, as versions of one table."""
         return self._load_executor.submit(self._load_versions, status, version)
+
+    def _check_version(self, status: ViewStatus, version: int, user_name: str, digest: str) -> None:
+        assert status.snapshot_id
+        self._find_manifest(status, version)
+        digests = read_filter_digests(self._storage.metadata, status.snapshot_id.build, version, user_name)
+        if digests != {digest}:
+            cause = "with another row filter" if digests else "only to other users"
+            message = f'version {version} of view "{status.name}" was sent {cause}'
+            raise SqlError(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message, "Subscribe without AFTER.")
 
     def _find_manifest(self, status: ViewStatus, version: int) -> ManifestRef:
         assert status.snapshot_id

@@ -47,6 +47,9 @@ class Login:
     def can_read(self, view_name: str) -> bool:
         return self.view_names is None or view_name in self.view_names
 
+    def get_row_filter(self, view_name: str) -> str:
+        return self.row_filters.get(fold_case(view_name), "")
+
 
 @dataclass(frozen=True)
 class CancelRequest:

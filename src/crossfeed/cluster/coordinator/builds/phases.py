@@ -36,6 +36,9 @@ from crossfeed.storage.records import PartialMirror, ShardId, ViewDefinition, Vi
 Definitions = Mapping[int, ViewDefinition]
 """Those of a group's views and shared mirrors, by build."""
 
+_VERSIONS_PER_DROP = 10**9
+"""A subscriber resumes by name and version, so a view must not repeat the versions of a dropped one."""
+
 CATCHING_UP_CAUSE = "its tables are catching up with the other views of its group"
 REPLACED_CAUSE = "the view is being replaced"
 
@@ -209,6 +212,7 @@ def publish_builds(
     version, outputs = record.version + 1, dict[int, OutputPhase](record.outputs)
     for build, predecessor in predecessors.items():
         last_version = get_era(record.epoch) * NUMBERS_PER_ERA
+        last_version += definitions[build].drop_count * _VERSIONS_PER_DROP
         if predecessor:
             last_version = predecessor.version or 0
             if isinstance(phase := outputs.get(predecessor.build), Live):

@@ -1,0 +1,25 @@
+# Row filters, resumptions and names in SQL definitions
+
+Found by reading the code of definitions, subscriptions and row filters, and then as users of a pipeline with two shards of query nodes.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A user with `row_filters = { quotas = ... }` read every row of the saved query `quotas`. dbt turns a table into a saved query with one word, and every seed is one | The entry gave the right to read the name, but filters exist only on stored views | Such a saved query is denied, also inside another |
+| `SUBSCRIBE v AFTER 1` succeeded after `DROP` and `CREATE`, as in `dbt build --full-refresh`, and the subscriber kept the dropped view's rows | The new view started at version 1 again. A subscriber presents only a name and a number | The catalog counts each name's drops, and the first version is that count times a billion, plus 1 |
+| After a change of a user's filter, the session ended with 57P01, for which the manual says to resume. The resumed changes had the new filter, and the subscriber's rows the old one | The history had no filters, and a resumption at the current version was not checked at all | Each block of the history has the digests of each user's filters, and every resumption is checked |
+| `CREATE MATERIALIZED VIEW "" AS ...` ended every reader process of the gateway and the query nodes, again and again, so that nobody could drop it | The file's schema refuses an empty name, but statements bypass it. DuckDB refused the declaration in the readers' update loop | A syntax error, as in PostgreSQL |
+| A filtered user saw a backfill's row count, and the source's bytes in `crossfeed.egress` | Both were hidden only by view | Hidden for a view with a filter |
+
+## Options that lost
+
+- Continuing a dropped view's versions from its last one gives smaller numbers. But its group commits until the coordinator has adopted the
+  catalog, so the catalog cannot know that version. `crossfeed drop --view` restarted the numbers too, and the count covers both.
+- Recording the filter with each version costs one write for each user and version. By block it is one for 32 versions, and
+  a user whose filter has changed cannot resume for the rest of that block.
+
+## Tried without a find
+
+- 888 queries of a view with an inner and a left dimension, under filters on a fact column, on a dimension's column and on both, in both dialects, against PostgreSQL on the
+  visible rows. 28 expressions fail on every hidden row, each in 14 positions: conditions, keys, top N, lookups, joins, windows and aggregates.
+- `pg_class`, `pg_stats`, `pg_stat_*`, `SUMMARIZE`, `stats()`, `rowid`, samples, `query_to_xml` and `SET ROLE` as a filtered user.
+- Names with quotes, dots, slashes, newlines and 64 bytes, names of types and sources, 1,620 columns, and columns named `ctid` or of pseudo-types.
