@@ -17,7 +17,8 @@ The first fix of the range join also applied a `WHERE` on the right side of a le
 found that at once. The first fix of the message broke `LATERAL`, which the binder recognizes by that very error.
 
 No fault was found in: range joins at the extremes of every integer, decimal and time type; intervals of mixed signs; month ends and DST; error cells under
-clock comparisons; NULL order in windows; integer division; numeric scales across layers.
+clock comparisons; NULL order in windows; integer division; numeric scales across layers; the clock with lookups, `align`, restarts, `verify` and the export in a real pipeline.
+Of 180 queries from the random generators with new seeds, 145 were equal as views, and 35 were refused.
 
 ## A second layered project
 
