@@ -118,7 +118,7 @@ def test_process_that_pauses_while_a_connection_opens_is_resumed(
         monkeypatch.setattr(psycopg, "connect", pause_and_connect)
         future = executor.submit(server.connect, "reader")
         if process_name == "backend":
-            rows = wait_until(lambda: owner.fetch_rows("SELECT pid FROM pg_locks WHERE NOT granted"))
+            rows = wait_until(lambda: owner.fetch_rows("SELECT pid FROM pg_lock_status() WHERE NOT granted"))
             pause_process(int(rows[0][0]))
         else:
             wait_until(is_paused.is_set)

@@ -85,9 +85,10 @@ def test_server_ends_with_a_killed_parent(tmp_path):
         ("SELECT pg_advisory_lock(1)", "42501"),
         ("SELECT pg_advisory_lock(order_id) FROM freight", "0A000"),
         ("SELECT pg_logical_emit_message(false, 'a', 'b')", "42501"),
-        ("SELECT pg_terminate_backend(backend_pid())", "42501"),
+        ("SELECT backend_terminate(backend_pid())", "42501"),
+        ("SELECT backend_cancel(backend_pid())", "42501"),
         ("SELECT backend_set_config('work_mem', '1TB', false)", "42501"),
-        ("SELECT set_config('role', 'crossfeed_owner', false)", "42704"),
+        ("SELECT set_config('role', 'crossfeed_owner', false)", "42501"),
         ("SELECT 1 INTO copied", "25006"),
         ("SELECT * FROM freight FOR UPDATE", "25006"),
         ("WITH d AS (DELETE FROM freight RETURNING *) SELECT * FROM d", "25006"),
@@ -100,6 +101,11 @@ def test_client_has_no_privileges_and_limited_memory(connection, sql, sqlstate):
         connection.execute(sql)
     assert raised.value.sqlstate == sqlstate
     assert fetch_count(connection) == 1000
+
+
+def test_client_can_signal_only_the_gateways_sessions(connection):
+    sql = "SELECT pg_cancel_backend(backend_pid()), pg_terminate_backend(backend_pid()), pg_sleep(0.01)"
+    assert connection.execute(sql).fetchone() == (False, False, "")
 
 
 @pytest.mark.parametrize(
@@ -137,7 +143,7 @@ def test_description_that_waits_for_a_lock_lets_other_threads_run(tmp_path, monk
         owner.run_script("CREATE TABLE items (id integer)")
 
         def release_lock():
-            wait_until(lambda: owner.fetch_rows("SELECT 1 FROM pg_locks WHERE NOT granted"))
+            wait_until(lambda: owner.fetch_rows("SELECT 1 FROM pg_lock_status() WHERE NOT granted"))
             owner.run_script("COMMIT")
 
         def lock_after_parsing(result):
@@ -265,7 +271,8 @@ def test_cancellation_interrupts_a_function_of_a_view(gateway):
     def list_backends(condition="true"):
         with gateway.database._fallback_server.connect_as_owner() as owner:
             return owner.fetch_rows(
-                f"SELECT pid FROM pg_stat_activity WHERE usename ~ 'fallback' AND {condition}"
+                "SELECT pid FROM pg_stat_get_activity(NULL) "  # pg_stat_activity lists clients' sessions.
+                f"WHERE pg_get_userbyid(usesysid) ~ 'fallback' AND {condition}"
             )
 
     with gateway.connect() as connection, ThreadPoolExecutor() as pool:
