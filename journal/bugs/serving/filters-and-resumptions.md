@@ -9,6 +9,8 @@ Found by reading the code of definitions, subscriptions and row filters, and the
 | After a change of a user's filter, the session ended with 57P01, for which the manual says to resume. The resumed changes had the new filter, and the subscriber's rows the old one | The history had no filters, and a resumption at the current version was not checked at all | Each block of the history has the digests of each user's filters, and every resumption is checked |
 | `CREATE MATERIALIZED VIEW "" AS ...` ended every reader process of the gateway and the query nodes, again and again, so that nobody could drop it | The file's schema refuses an empty name, but statements bypass it. DuckDB refused the declaration in the readers' update loop | A syntax error, as in PostgreSQL |
 | A filtered user saw a backfill's row count, and the source's bytes in `crossfeed.egress` | Both were hidden only by view | Hidden for a view with a filter |
+| The filter `NOT hidden` on a text column failed with "Could not convert string 'secret' to BOOL", which quotes a hidden row | A filter of one column and no literal was taken for one that cannot fail, and got no `TRY` | Only a column that is the operand of a comparison with literals counts |
+| `crossfeed drop --view` said that it had dropped a view of `CREATE MATERIALIZED VIEW`, which the next start built again | The command knew only the file's views | It loads the view again, as one that is still in the file, and says so |
 
 ## Options that lost
 
@@ -23,3 +25,7 @@ Found by reading the code of definitions, subscriptions and row filters, and the
   visible rows. 28 expressions fail on every hidden row, each in 14 positions: conditions, keys, top N, lookups, joins, windows and aggregates.
 - `pg_class`, `pg_stats`, `pg_stat_*`, `SUMMARIZE`, `stats()`, `rowid`, samples, `query_to_xml` and `SET ROLE` as a filtered user.
 - Names with quotes, dots, slashes, newlines and 64 bytes, names of types and sources, 1,620 columns, and columns named `ctid` or of pseudo-types.
+- Five subscribers, two of them filtered and two resuming at random, under changes of facts and of two dimensions, through a killed reader, query node, worker and gateway,
+  the loss of all query nodes, an edit and a lost slot. All 788 versions that a `SELECT` also saw were equal.
+- Prepared statements, cursors and subscriptions across a replaced saved query and an edit that unbinds a filter. `crossfeed restore` with both kinds of views.
+- Scheduled verification of a group over two shards, after `heap_force_kill` had removed rows of one without a log record. It repaired both views.

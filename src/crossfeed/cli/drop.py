@@ -138,6 +138,11 @@ def drop_stored_state(
             "It is still in the configuration, so the next start loads it again from its sources. "
             f"To remove it permanently, delete [views.{view_name}]."
         )
+    elif _is_sql_view(read_view_snapshot(storage.metadata).catalog, view_name):
+        print(
+            "A statement has defined it, so the next start loads it again from its sources. "
+            "To remove it permanently, run DROP MATERIALIZED VIEW."
+        )
 
 
 def _try_drop_lost_pipelines(
@@ -214,11 +219,14 @@ def _open_copied_storage(storage: PipelineStorage) -> PipelineStorage:
     return dataclasses.replace(storage, metadata=TwoPhaseMetadataStore(storage, COORDINATOR_FENCE_KEY, epoch))
 
 
-def _drop_views(config: Config, storage: PipelineStorage, view_name: str | None) -> None:
-    is_permanent = view_name not in config.views
+def _is_sql_view(catalog: Catalog, view_name: str | None) -> bool:
+    return catalog.applied is not None and view_name in catalog.applied.sql_views
 
+
+def _drop_views(config: Config, storage: PipelineStorage, view_name: str | None) -> None:
     def remove_definitions(stored: Catalog | None) -> Catalog:
         catalog = assign_position_scopes(stored or Catalog(), config)
+        is_permanent = view_name not in config.views and not _is_sql_view(catalog, view_name)
         kept = tuple(item for item in catalog.definitions if view_name not in (None, item.name))
         applied = catalog.applied if view_name else None
         if applied and is_permanent:

@@ -38,7 +38,12 @@ INVALID_FILTERS = {
     "number": "id",
     "syntax": "region = ",
 }
-OTHER_FILTERS = {"apac": "region = 'APAC'", "daily": "sold_at::DATE = DATE '2024-01-01'"}
+OTHER_FILTERS = {
+    "apac": "region = 'APAC'",
+    "daily": "sold_at::DATE = DATE '2024-01-01'",
+    "negated": "NOT code",
+    "conjunct": "code AND id >= 0",
+}
 QUERIES = [
     "SELECT count(*), sum(amount), min(region), max(code), max(large) FROM {}",
     "SELECT region, count(DISTINCT code) FROM {} GROUP BY 1 ORDER BY 1",
@@ -120,6 +125,12 @@ def test_maintained_results_and_rollups_have_no_hidden_rows(gateway, monkeypatch
             assert connection.execute(query).fetchall() == [(40000 + number,)]
         usage_sql = "SELECT coalesce(sum(maintained_calls + rollup_calls), 0) > 0 FROM pg_stat_statements"
         assert [item.execute(usage_sql).fetchone() for item in (owner, connection)] == [(True,), (False,)]
+
+
+@pytest.mark.parametrize(("user_name", "expected"), [("negated", "0"), ("conjunct", "1")])
+def test_text_column_as_a_condition_quotes_no_hidden_row(gateway, user_name, expected):
+    with connect(gateway, user_name) as connection:
+        assert connection.execute("SELECT DISTINCT code FROM sales").fetchall() == [(expected,)]
 
 
 def test_session_time_zone_does_not_move_a_filter(gateway):

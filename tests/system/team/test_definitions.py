@@ -158,6 +158,7 @@ def test_statements_applies_and_restarts_lose_no_view(shop):
     del shop.views["v1"]
     shop.write_config()
     shop.pipeline.stop()
+    assert "DROP MATERIALIZED VIEW" in shop.pipeline.run_command("drop", "--view", "v2", "--yes")
     shop.pipeline.start()
     sql = "SELECT * FROM v1, v2, v3, (SELECT count(*) FROM regions)"
     shop.pipeline.wait_for(lambda: shop.pipeline.query(sql) == [(1, 2, 3, 3)])

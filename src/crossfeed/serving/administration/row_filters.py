@@ -135,7 +135,7 @@ def _bind_filter(database: QueryDatabase, view: StoredView, row_filter: str) -> 
             raise ValueError("it has a subquery, an aggregate or a qualified name")
         expression = _build_expression(ViewBinder(view, "UTC").bind_value(value))
         if _can_fail(nodes, read_columns):  # The error would quote a hidden row.
-            expression = Expression(f"TRY({expression.sql})", expression.arguments)
+            expression = Expression(f"TRY(CAST({expression.sql} AS BOOLEAN))", expression.arguments)
         filters.append(expression)
     return filters
 
@@ -147,9 +147,21 @@ def _can_fail(nodes: list[syntax.Node], columns: set[Column]) -> bool:
     ):
         return True
     [column] = columns
+    # A column that no comparison has as its operand is cast to BOOLEAN.
+    operands = syntax.walk_tree(nodes[0], _is_simple_comparison)
+    if column.type != "BOOLEAN" and any(node.get("class") == "COLUMN_REF" for node in operands):
+        return True
     literals = [syntax.format_expression(node) for node in nodes if node["class"] == "CONSTANT"]
     is_integer = column.type in ("SMALLINT", "INTEGER", "BIGINT")
     return not all(text.startswith("'") or (is_integer and text.isdecimal()) for text in literals)
+
+
+def _is_simple_comparison(node: syntax.Node) -> bool:
+    """Return whether `node` compares or tests only columns and literals."""
+    if node.get("class") in (None, "COLUMN_REF", "CONJUNCTION") or node["type"] == "OPERATOR_NOT":
+        return False
+    _, *operands = syntax.walk_tree(node)
+    return all(item.get("class") in (None, "COLUMN_REF", "CONSTANT") for item in operands)
 
 
 def _build_expression(root: Value) -> Expression:
