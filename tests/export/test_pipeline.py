@@ -1,6 +1,7 @@
 """Exports of a running pipeline under load, checked against the oracle."""
 
 import json
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -48,6 +49,23 @@ def environment(minio, monkeypatch):
         yield environment
 
 
+def read_operations(export):
+    """Return the operation of each retained version, by version.
+
+    Garbage collection can delete a commit between the client's listing and its read. The next listing lacks
+    that commit, so it is an error if the same commit is missing twice.
+    """
+    missing_names = set()
+    while True:
+        try:
+            return {entry["version"]: entry["operation"] for entry in open_table(export).history()}
+        except FileNotFoundError as error:
+            match = re.search(r"\d{20}\.json", str(error))
+            if not match or match[0] in missing_names:
+                raise
+            missing_names.add(match[0])
+
+
 def read_sample(export, read_rows):
     """Return the positions and rows of the latest version."""
     while True:
@@ -57,7 +75,7 @@ def read_sample(export, read_rows):
             break
         except Exception:
             # On a loaded machine, a read can outlast the retention.
-            if commit["version"] in {entry["version"] for entry in open_table(export).history()}:
+            if commit["version"] in read_operations(export):
                 raise
     shards = json.loads(commit["userMetadata"])["positions"]
     return {(s["source"], s["shard"]): parse_position(s["source"], s["position"]) for s in shards}, rows
@@ -83,9 +101,7 @@ def test_tables_match_the_oracle_through_a_crash_an_edit_and_garbage_collection(
             list(executor.map(sample_table, samples))
 
     def is_maintained(name):
-        operations = {
-            item["version"]: item["operation"] for item in open_table(config.exports[name]).history()
-        }
+        operations = read_operations(config.exports[name])
         return 0 not in operations and "OPTIMIZE" in operations.values()
 
     samples = {"freight": [], "tiers": []}
