@@ -57,6 +57,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A rebuild copied another view's wrong mirror](cluster/rebuild-copies-wrong-mirror.md)
 - [Harmless DDL beside a late log made a lookup mirror full](cluster/rejected-snapshots-widen-a-mirror.md)
 - [ROW-13: a retyped column kept its old plan](cluster/retyped-column.md)
+- [Review of relayed registration, overlapped backfills and sliced fan-outs](cluster/review-of-the-overlapped-write-path.md)
 - [LIMIT-14: very large work exceeds the lag of 60 s (open)](cluster/throughput-short-of-the-lag-bound.md)
 - [Two large fan-outs stopped their group for ever](cluster/two-fan-outs-alternate.md)
 - [LIMIT-6: a worker on a slow link cost 14 s](cluster/worker-on-a-slow-link.md)
@@ -275,6 +276,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 
 - [ANS-20: a stopped view reported an age of decades](serving/age-of-stopped-view.md)
 - [ANS-3: the retry of a canceled FETCH skipped rows](serving/canceled-fetch.md)
+- [A review of the change log and of the search for the first groups found no wrong row](serving/change-log-and-top-groups-review.md)
 - [Results and formatting functions lacked the padding of `char(n)`](serving/char-padding-on-read.md)
 - [Patterns in queries did not see the padding of `char(n)`](serving/char-patterns-in-queries.md) *(superseded in part)*
 - [A client's file error restarted the gateway's PostgreSQL](serving/client-file-error-restarts-postgres.md)
