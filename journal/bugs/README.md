@@ -398,6 +398,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 
 - [TEST-1 to TEST-3: fault checks that could not fail](testing/fault-checks.md)
 - [TEST-4: with 0.6 cores, the fault tests never reached their first fault](testing/fault-tests-without-cpu.md)
+- [Tests that read a replaced view, or a log that was being deleted](testing/tests-of-replaced-system-views.md)
 - [The tests of stored formats failed on Debian 12's Python](testing/tests-on-python-3-11-2.md)
 
 ## valkey
