@@ -55,6 +55,10 @@ class ObjectStore(ABC):
         """Return a name with `prefix`, such that consecutive `index` values go to different buckets."""
         return prefix
 
+    def get_bucket_index(self, name: str) -> int:
+        """Return the number of the bucket that holds, or would hold, the object `name`."""
+        return 0
+
     def get_wait_seconds(self) -> float:
         """Return the age of this process's oldest unanswered request to a remote store, or 0."""
         return 0.0

@@ -42,6 +42,9 @@ class ShardedObjectStore(ObjectStore):
             name for name in names if self._find_store(name) is self._stores[index % len(self._stores)]
         )
 
+    def get_bucket_index(self, name: str) -> int:
+        return self._stores.index(self._find_store(name))
+
     def get_wait_seconds(self) -> float:
         return max(store.get_wait_seconds() for store in self._stores)
 

@@ -116,7 +116,17 @@ def test_query_replicas_that_join_in_turn_need_no_move(hosts):
 
 @pytest.mark.parametrize(
     ("range_count", "worker_count", "is_useful"),
-    [(4, 4, False), (4, 5, True), (100, 105, False), (8, 4, False), (4, 3, True), (4, 0, False)],
+    [
+        (4, 4, False),
+        (4, 5, True),
+        (100, 105, False),
+        (8, 4, False),
+        (4, 3, True),
+        (4, 0, False),
+        (128, 127, False),
+        (400, 380, False),
+        (128, 100, True),
+    ],
 )
 def test_ranges_are_split_again_only_if_the_busiest_worker_gains(range_count, worker_count, is_useful):
     assert is_resize_useful(range_count, worker_count) == is_useful

@@ -5,8 +5,10 @@ partitions, one uploads, and another takes over when its descriptions stop chang
 copy from which a second uploader has deleted a file costs its reader a load from the layers.
 """
 
+import math
 import secrets
-from collections.abc import Collection, Container, Mapping
+import threading
+from collections.abc import Callable, Collection, Container, Mapping
 from pathlib import Path
 
 from crossfeed.model.concurrency import map_in_threads
@@ -52,7 +54,7 @@ class CheckpointCopy:
             data = self.objects.get(f"{self._directory}/{name}")
             (directory / name).write_bytes(files[name].check_contents(data))
 
-        list(map_in_threads(download_file, files, _DOWNLOAD_THREAD_COUNT, len(files)))
+        self._transfer_files(download_file, files, _DOWNLOAD_THREAD_COUNT)
 
     def upload_files(
         self, sequence: int, description: bytes, files: Mapping[str, BufferFile], directory: Path
@@ -73,11 +75,7 @@ class CheckpointCopy:
         if latest and not latest.endswith(self._node_id) and self._unchanged_count < _MAX_UNCHANGED_COUNT:
             self._uploaded_names = set()
             return
-        list(
-            map_in_threads(
-                upload_file, files.keys() - stored_names, _UPLOAD_THREAD_COUNT, _UPLOAD_THREAD_COUNT
-            )
-        )
+        self._transfer_files(upload_file, files.keys() - stored_names, _UPLOAD_THREAD_COUNT)
         description_name = f"{_DESCRIPTION_PREFIX}{sequence:020}-{self._node_id}"
         if description_name not in stored_names:
             self.objects.put(f"{self._directory}/{description_name}", description)
@@ -88,6 +86,23 @@ class CheckpointCopy:
         names, self._uploaded_names = self._uploaded_names, set()
         if names and max(_select_descriptions(stored_names := self._list_names()), default="") in names:
             self._delete_names(stored_names)
+
+    def _transfer_files(
+        self, transfer: Callable[[str], None], names: Collection[str], thread_count: int
+    ) -> None:
+        """Give each bucket its share of `thread_count`.
+
+        All requests would otherwise queue at the slowest bucket, ahead of the writes that a version awaits.
+        """
+        buckets = {name: self.objects.get_bucket_index(f"{self._directory}/{name}") for name in names}
+        indexes = set(buckets.values())
+        slots = {index: threading.Semaphore(math.ceil(thread_count / len(indexes))) for index in indexes}
+
+        def transfer_in_slot(name: str) -> None:
+            with slots[buckets[name]]:
+                transfer(name)
+
+        list(map_in_threads(transfer_in_slot, names, thread_count, len(names)))
 
     def _list_names(self) -> set[str]:
         return {name.rpartition("/")[2] for name in self.objects.list_names(self._directory)}

@@ -12,6 +12,7 @@ from typing import Generic, NamedTuple, TypeVar
 WorkerT = TypeVar("WorkerT", bound=Hashable)
 
 _MIN_RESIZE_GAIN = 1.2
+_MAX_TOLERATED_LOSS = 0.1
 _CANDIDATE_COUNT = 64
 _MAX_PARTITIONED_VIEW_COUNT = 8
 _SMALL_VIEW_ROW_COUNT = 1_000_000
@@ -59,6 +60,8 @@ class _Loads(Generic[WorkerT]):
 
 def is_resize_useful(range_count: int, worker_count: int) -> bool:
     """Return whether one range per worker relieves the busiest worker enough to reload all ranges."""
+    if (1 - _MAX_TOLERATED_LOSS) * range_count < worker_count < range_count:
+        return False  # A large cluster nearly always lacks a few workers.
     busiest_share = math.ceil(range_count / max(worker_count, 1)) / range_count
     return busiest_share * worker_count >= _MIN_RESIZE_GAIN
 
