@@ -314,6 +314,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ANS-19: the order of a sorted subquery was lost](serving/input-order.md)
 - [ANS-4: least and greatest compared intervals by field](serving/interval-extremum.md)
 - [A join failed if its key called a function of the gateway](serving/join-key-with-gateway-function.md)
+- [Each killed private PostgreSQL leaked a System V segment](serving/leaked-system-v-segments.md)
 - [`LIMIT` over a lateral call was wrong for some calls, and slow for the others](serving/limit-over-a-lateral-call.md)
 - [One view returned another's rows](serving/long-view-names.md)
 - [NaN in a struct was sent as invalid JSON](serving/nested-nan-is-invalid-json.md)

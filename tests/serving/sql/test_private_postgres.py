@@ -133,6 +133,21 @@ def test_offline_machine_is_told_what_to_install(tmp_path, monkeypatch):
         programs.locate_programs.__wrapped__(None)
 
 
+def test_killed_server_leaves_no_system_v_segment(tmp_path):
+    def list_segment_ids():
+        return [line.split()[1] for line in Path("/proc/sysvipc/shm").read_text().splitlines()]
+
+    server = PostgresServer(tmp_path / "postgres")
+    try:
+        server.ensure_running()
+        _, segment_id = (server.directory / "postmaster.pid").read_text().splitlines()[6].split()
+        wait_until(lambda: segment_id in list_segment_ids())
+        get_postmaster(server.directory).kill()
+        wait_until(lambda: segment_id not in list_segment_ids())
+    finally:
+        server.stop()
+
+
 def test_description_that_waits_for_a_lock_lets_other_threads_run(tmp_path, monkeypatch):
     server = PostgresServer(tmp_path / "postgres")
     with contextlib.ExitStack() as stack:

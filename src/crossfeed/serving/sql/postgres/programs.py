@@ -1,5 +1,6 @@
 """Locates PostgreSQL's programs, and runs them without privileges."""
 
+import ctypes
 import os
 import pwd
 import re
@@ -7,6 +8,7 @@ import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -23,6 +25,8 @@ INSTALLATION_HINT = (
     "Debian), and set gateway.postgres_directory if `postgres` is not on PATH. Or let this machine reach "
     "conda.anaconda.org once."
 )
+_IPC_RMID = 0
+_SEGMENT_LINE_INDEX = 6  # In postmaster.pid. That line has the key and the id.
 _spawners: dict[int, ThreadPoolExecutor] = {}  # By process id, since a fork copies no thread.
 
 
@@ -66,6 +70,18 @@ def spawn_program(command: list[str | Path], data_directory: Path, **options: An
     # In a session of its own, the server outlives a SIGKILL of our process group and frees its shared memory.
     options |= {"cwd": data_directory, "env": environment, "start_new_session": True}
     return _get_spawner(os.getpid()).submit(lambda: subprocess.Popen(arguments, **options)).result()
+
+
+def release_segment_on_exit(data_directory: Path) -> None:
+    """Make the kernel remove the running server's System V segment when its last process ends.
+
+    After SIGKILL it would remain, and no PostgreSQL starts on a machine with `kernel.shmmni` segments. It
+    only keeps a second server out of `data_directory`, which is never used twice.
+    """
+    with suppress(OSError, IndexError, ValueError):  # The server has ended, or the file is damaged.
+        lines = (data_directory / "postmaster.pid").read_text().splitlines()
+        _, segment_id = map(int, lines[_SEGMENT_LINE_INDEX].split())
+        ctypes.CDLL(None).shmctl(segment_id, _IPC_RMID, None)
 
 
 def get_owner() -> tuple[int, int]:

@@ -44,6 +44,7 @@ from crossfeed.serving.sql.postgres.programs import (
     INSTALLATION_HINT,
     locate_programs,
     read_version,
+    release_segment_on_exit,
     spawn_program,
 )
 
@@ -354,6 +355,7 @@ class PostgresServer:
                 raise ConfigError(f"{programs / 'postgres'} did not start: {output[-500:]}")
             _resume_process_tree(self._process)
             time.sleep(_POLL_INTERVAL_SECONDS)
+        release_segment_on_exit(directory)
         try:
             self._load_pages(programs)
         except SqlError as error:
