@@ -5,8 +5,8 @@ DEMO_STAMP := .venv/.demo-installed
 DBT := .venv/dbt/bin/dbt
 SEQUELIZE_MODULES := tests/serving/wire/sequelize/node_modules
 
-# A test starts several server and pipeline processes, so each pytest worker gets about 3 cores.
-TEST_WORKERS ?= $(shell $(PYTHON) -c "print(max(2, $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) // 3))")
+# A test starts several server and pipeline processes, so each pytest worker gets over 2 cores.
+TEST_WORKERS ?= $(shell $(PYTHON) -c "print(max(2, $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) * 3 // 7))")
 PYTEST := $(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder
 
 .PHONY: install compile test test-quick test-unit demo lint

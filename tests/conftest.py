@@ -2,6 +2,7 @@ import gc
 import os
 import pkgutil
 import re
+import zlib
 from contextlib import suppress
 
 import pytest
@@ -20,6 +21,7 @@ settings.load_profile("crossfeed")
 # In each process that imports NumPy, its linear algebra library would spend a CPU-second on starting threads.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
+SLOWEST_PATH = "tests/system/faults/test_cluster_faults.py"
 LOGGED_ERROR_PATTERN = re.compile(r"^\S+ [\d:,]+ (?:ERROR|CRITICAL) .{0,300}", re.MULTILINE)
 REPORTED_ERROR_COUNT = 20
 
@@ -57,6 +59,15 @@ def pytest_configure(config):
             ValkeyServer.program, ValkeyServer.version = program, version
 
 
+def compute_start_order(item):
+    """A slow file that started last would leave the other workers idle.
+
+    The hash mixes files that keep several cores busy with those that mostly wait.
+    """
+    path = item.nodeid.partition("::")[0]
+    return path != SLOWEST_PATH, not item.get_closest_marker("slow"), zlib.crc32(path.encode())
+
+
 @pytest.hookimpl(tryfirst=True)  # Before -m selects by the markers.
 def pytest_collection_modifyitems(items):
     for item in items:
@@ -64,10 +75,7 @@ def pytest_collection_modifyitems(items):
             item.callspec.params["seed"] += FIRST_SEED
         if not any(map(item.get_closest_marker, ("integration", "system"))):
             item.add_marker("unit")
-    # A slow file that started last would leave the other workers idle.
-    items.sort(
-        key=lambda item: [not item.get_closest_marker(name) for name in ("slow", "system", "integration")]
-    )
+    items.sort(key=compute_start_order)
     gc.freeze()  # Every full garbage collection would visit the imported modules and the collected tests.
 
 

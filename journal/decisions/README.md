@@ -159,9 +159,10 @@ Each has the problem, the options, their figures and the choice.
 - [The oracle](testing/oracle.md)
 - [One scenario runner](testing/scenario-runner.md)
 - [Faults on separate machines](testing/separate-machines.md) *(superseded in part)*
+- [Levels and order of the tests](testing/test-levels.md)
 - [Intermittent test failures](testing/test-reliability.md)
 - [Test servers and the fault proxy](testing/test-servers.md)
-- [Where the time goes at full size](testing/where-the-time-goes.md)
+- [Where the time goes at full size](testing/where-the-time-goes.md) *(superseded in part)*
 
 ## valkey
 

@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+> Superseded in part by [the second run](full-size-run.md).
+
 ## Question
 
 The brief had never run whole: 2 billion orders with 300 analysts. One machine cannot hold that, and cannot show a tail across
