@@ -63,3 +63,12 @@ Neither change has been measured at this size.
 - That the gateways would limit the second mix, as they did in the first run. The bounded gather removed that.
 - That the lag under the second mix came from its queries, because both began within a few seconds. The coordinator's log shows steps that waited for the object store.
 - That shorter batches were free once etcd was relieved.
+
+## On one idle machine
+
+| Measured | Result | What stands in the way |
+|---|---|---|
+| [300 analysts on 40M orders](../../../docs/benchmarks.md#serving), at e341a1d0, 1d3daaa8 and a4f937d8, one run each | Query p99: 5.1, 2.4, 1.7 s. Lag p99 of orders: 6.1, 5.1, 4.6 s | The first tier change takes 4.6 to 5.0 s in every run. Not found. Compilation was a wrong guess: with an empty cache, no serving kernel was compiled after the start |
+| 100M rows on 16 cores, three runs | 341 to 355 queries/s at most, and 162 to 258 in an overload | At the peak, readers spend 40 ms on a query, 13 times the limit. In an overload the writer's interpreter is saturated (0.93 to 1.07 cores), and readers idle |
+| 200 views on 12 workers | The lag rises past 20 s | Workers are busy, and the coordinator uses 0.13 cores. Each view costs each range about 5 ms a step |
+| `lag`, an as-of join and a running total at 10M rows | Lag p99: 0.77, 1.23, 0.83 s | |
