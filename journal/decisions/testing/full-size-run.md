@@ -49,7 +49,9 @@ the second mix fell up to 220 s behind.
 5. **Maintained results do not hold at this size.** A rate card every 140 s and a tier change every 100 s make them scan again, and 15% of new literals over 280M rows on average cost more than the nodes have.
 6. **Memory passes its limit.** An overloaded node had 10 GB of shared rows, 3 GB in the writer and 2 GB in each of four readers.
 
-Neither change has been measured at this size.
+Neither change has been measured at this size. The second does not apply where `min_rows_per_range` limits the ranges to fewer than the workers.
+
+In this run, an error ended the sampling of answers, so only one of the second mix was checked. That weakened the check, and was reverted: a sampler retries its whole set, and a run without one fails.
 
 ## What stands in the way
 

@@ -32,7 +32,7 @@ def extract_filter(sql: str) -> str:
 
 
 class AnswerSampler(SqlClient):
-    """Reads `answers` once, from the last of `urls`, from the Unix time `due_at` on. An error ends them."""
+    """Reads `answers` once, from the last of `urls` and from the Unix time `due_at` on."""
 
     def __init__(self, urls: Sequence[str], history: History, scenario: Scenario, due_at: float) -> None:
         super().__init__(urls, -1, history)
@@ -47,7 +47,7 @@ class AnswerSampler(SqlClient):
     def _send_request(self, connection: psycopg.Connection) -> None:
         if self.answers:
             return
-        invoked_at, family_counts = time.time(), Counter[str]()
+        invoked_at, answers, family_counts = time.time(), [], Counter[str]()
         with connection.transaction():
             positions = read_positions(connection)
             read = Read("answer sampler", self._gateway_index, invoked_at, time.time(), positions)
@@ -58,5 +58,6 @@ class AnswerSampler(SqlClient):
                 [(row_count,)] = connection.execute(count_sql.encode())
                 if row_count <= _MAX_MATCHING_ROW_COUNT:
                     rows = list(map(format_row, connection.execute(sql.encode())))
-                    self.answers.append(Answer(family, sql, invoked_at, read, rows))
+                    answers.append(Answer(family, sql, invoked_at, read, rows))
                     family_counts[family] += 1
+        self.answers = answers
