@@ -14,7 +14,7 @@ import duckdb
 import pyarrow.parquet as pq
 
 from crossfeed.serving.admission import Cancellation
-from crossfeed.serving.planning.runner import open_arrow_reader
+from crossfeed.serving.execution.runner import open_arrow_reader
 
 CLICKHOUSE_SETTINGS = (
     "max_threads = 1, join_use_nulls = 1, group_by_use_nulls = 1, prefer_column_name_to_alias = 1, "

@@ -18,8 +18,8 @@ from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import Dimension, StoredRelation, StoredView
 from crossfeed.serving.scan.plan import ScanContext
-from crossfeed.serving.scan.requests import Aggregate, Call, TopRows
 from crossfeed.serving.scan.scan import Scan
+from crossfeed.serving.scan_requests import Aggregate, Call, TopRows
 from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.segments import MAX_SEGMENT_ROW_COUNT
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable

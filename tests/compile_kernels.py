@@ -10,7 +10,7 @@ from contextlib import closing
 from pathlib import Path
 
 from crossfeed.config.pipeline import GatewayConfig
-from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.warmup import compile_serving_kernels
 from crossfeed.sources.mongodb import raw_bson
 from crossfeed.sources.postgres.values import kernels

@@ -20,10 +20,10 @@ from crossfeed.model.stored_view import StoredView
 from crossfeed.model.types import get_carried_type, quote_identifier
 from crossfeed.serving.administration.collector import ActivityCollector
 from crossfeed.serving.context import ReaderContext
-from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.execution.database import QueryDatabase
+from crossfeed.serving.sessions.server import SessionServer
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
 from crossfeed.serving.wire.connections import ConnectionRegistry, accept_clients, bind_listeners
-from crossfeed.serving.wire.server import SessionServer
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.testbed.servers.ports import PortReservation
 from tests.waiting import wait_until

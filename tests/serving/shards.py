@@ -10,13 +10,13 @@ from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.addresses import Address
 from crossfeed.serving.admission import Cancellation
-from crossfeed.serving.planning.runner import StepDeclinedError
+from crossfeed.serving.execution.database import QueryDatabase
+from crossfeed.serving.execution.runner import StepDeclinedError
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sharding.fragment_requests import FragmentRequests
 from crossfeed.serving.sharding.fragment_server import FragmentServer
 from crossfeed.serving.sharding.fragments import decode_plan
 from crossfeed.serving.sharding.snapshots import SnapshotPool
-from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.storage.serving_records import QueryNodeEntry, QueryShard
 from tests.serving.gateway import Gateway, build_status, compute_view_rows, replace_view
 

@@ -16,10 +16,10 @@ import pytest
 from crossfeed.serving.admission import MIN_USER_QUERY_COUNT, AdmissionQueue, Cancellation
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.node_state import NodeState
-from crossfeed.serving.planning.syntax import parse_query, walk_tree
-from crossfeed.serving.sql import compiler
+from crossfeed.serving.sessions import compiler
 from crossfeed.serving.sql.analysis.node_text import parse_node_text
 from crossfeed.serving.sql.result_cache import ResultCache
+from crossfeed.serving.sql.syntax import parse_query, walk_tree
 from crossfeed.serving.wire.results import QueryResult
 from tests.serving.gateway import ENDLESS_SQL, FREIGHT_SQL, fetch_count, load_view
 from tests.serving.shards import ShardedGateway

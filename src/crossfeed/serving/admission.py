@@ -13,9 +13,9 @@ from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-from crossfeed.serving.administration.usage import CpuMeter
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, translate_transient_errors
 from crossfeed.serving.node_state import NodeState, QueueEntry
+from crossfeed.serving.usage import CpuMeter
 
 POLL_INTERVAL_SECONDS = 0.05
 LONG_QUERY_SECONDS = 1.0

@@ -12,25 +12,22 @@ from crossfeed.cluster.transport.messages import HeadRead
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import TransientError
 from crossfeed.serving.administration.activity import ActivityRegistry
+from crossfeed.serving.administration.egress import EgressRow
 from crossfeed.serving.admission import AdmissionQueue, Cancellation
 from crossfeed.serving.definitions.service import StoredDefinitions
+from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.idle_streams import IdleStreams
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.shortcuts import Shortcuts
-from crossfeed.serving.sql.egress import EgressRow
 from crossfeed.serving.sql.postgres.analyzer import Analyzers
 from crossfeed.serving.sql.result_cache import ResultCache
 from crossfeed.serving.sql.sized_cache import SizedCache
-from crossfeed.serving.store.database import QueryDatabase, ViewStates
-from crossfeed.serving.store.view_state import SnapshotScope
+from crossfeed.serving.store.view_state import SnapshotConfirmation, SnapshotScope
 from crossfeed.serving.subscriptions.history import SubscriptionHistory
 from crossfeed.storage.records import ShardId
 
 _METADATA_SLOT_COUNT = 4
 _TRANSLATION_CACHE_BYTES = 64 * 2**20
-
-SnapshotConfirmation = Callable[[ViewStates], ViewStates]
-"""Returns what a client may see of a new snapshot. It may block, and raise TransientError."""
 
 
 @dataclass

@@ -6,8 +6,8 @@ from contextlib import contextmanager
 from typing import Protocol
 
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
+from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.node_state import ReaderField
-from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.instance import measure_memory
 
 # A suspended scan holds its read-ahead and DuckDB's buffers, which no allocator of a query counts.

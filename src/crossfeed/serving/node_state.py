@@ -12,7 +12,7 @@ from enum import IntEnum
 
 import numpy as np
 
-from crossfeed.serving.store.shared_memory import create_memory_file
+from crossfeed.serving.shared_memory import create_memory_file
 
 MAX_QUEUE_ENTRY_COUNT = 256
 QueueEntry = Sequence[float]

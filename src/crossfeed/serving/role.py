@@ -26,7 +26,7 @@ from crossfeed.cluster.transport.messages import (
 from crossfeed.cluster.transport.network import Network, describe_bind_error
 from crossfeed.columnar.allocators import start_releasing_free_memory
 from crossfeed.model.errors import ConfigError, TransientError
-from crossfeed.serving.context import SnapshotConfirmation
+from crossfeed.serving.administration.egress import read_egress
 from crossfeed.serving.definitions.service import DefinitionService
 from crossfeed.serving.node_state import NodeField
 from crossfeed.serving.processes import messages
@@ -34,16 +34,15 @@ from crossfeed.serving.processes.client_router import ClientRouter
 from crossfeed.serving.processes.fork_server import ForkServer
 from crossfeed.serving.processes.messages import ReaderSettings, Root
 from crossfeed.serving.processes.pool import ReaderPool, ReaderProcess
+from crossfeed.serving.processes.query_node import QueryNode
 from crossfeed.serving.sharding.client import QueryNodeClient
-from crossfeed.serving.sharding.query_node import QueryNode
 from crossfeed.serving.sharding.served_views import ServedViews
-from crossfeed.serving.sql.egress import read_egress
 from crossfeed.serving.store.build_reports import build_served_report
 from crossfeed.serving.store.checkpoints import remove_other_directories
 from crossfeed.serving.store.follower import Follower
 from crossfeed.serving.store.instance import choose_process_count, get_row_bytes, read_memory_limit
 from crossfeed.serving.store.version_bounds import UpperBoundWriter
-from crossfeed.serving.store.view_state import SnapshotScope
+from crossfeed.serving.store.view_state import SnapshotConfirmation, SnapshotScope
 from crossfeed.serving.store.view_store import ViewStore
 from crossfeed.serving.subscriptions.history import SubscriptionHistory
 from crossfeed.serving.warmup import compile_store_kernels

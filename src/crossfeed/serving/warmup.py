@@ -10,6 +10,9 @@ from crossfeed.model.exact.numerics import build_sort_keys, divide_numerics, rou
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import Dimension, StoredView
+from crossfeed.serving.encoding.data_rows import frame_many_rows
+from crossfeed.serving.encoding.word_texts import WordFormat, format_words
+from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.maintained.change_log import gather_words
 from crossfeed.serving.maintained.groups import Groups, combine_groups
 from crossfeed.serving.maintained.multisets import Multisets
@@ -22,15 +25,12 @@ from crossfeed.serving.scan.distinct_summaries import (
     summarize_words,
 )
 from crossfeed.serving.scan.pruning import BlockSelection
-from crossfeed.serving.scan.requests import Aggregate, Call
 from crossfeed.serving.scan.scan import Scan
+from crossfeed.serving.scan_requests import Aggregate, Call
 from crossfeed.serving.store.buffers import BufferPool
-from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.index_builds import scan_for_keys
 from crossfeed.serving.store.packed_strings import gather_strings, pack_strings, unpack_strings
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
-from crossfeed.serving.wire.data_rows import frame_many_rows
-from crossfeed.serving.wire.word_texts import WordFormat, format_words
 
 
 def compile_store_kernels(pool: BufferPool) -> StoredTable:

@@ -12,8 +12,8 @@ from pathlib import Path
 
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.errors import build_sql_error
+from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.node_state import NodeField, ReaderField
-from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.instance import measure_memory, read_default_memory_limit
 
 _MIN_GROWTH_BYTES = 2**30

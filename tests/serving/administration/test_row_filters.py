@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from crossfeed.config.gateway import UserConfig
+from crossfeed.serving.administration.egress import EgressRow, encode_egress_variable
 from crossfeed.serving.maintained import results
-from crossfeed.serving.sql.egress import EgressRow, encode_egress_variable
-from crossfeed.serving.sql.status import select_readable
+from crossfeed.serving.sessions.status import select_readable
 from crossfeed.serving.store.view_state import ViewState
 from crossfeed.serving.wire.startup import Authenticator, Login
 from tests.serving.gateway import DUCKDB_OPTIONS, Gateway, build_status, load_view

@@ -1,6 +1,7 @@
 import pytest
 
-from crossfeed.serving.maintained import change_log, log_scans, registry, results, rollups
+from crossfeed.serving.maintained import change_log, log_scans, results, rollups
+from crossfeed.serving.store import result_registry
 
 
 @pytest.fixture(autouse=True)
@@ -13,6 +14,6 @@ def maintain_small_scans(monkeypatch):
         (rollups, "ROWS_PER_GROUP", 0),
         (log_scans, "ROWS_PER_LOGGED_ROW", 0),
         (change_log, "MAX_TERM_SHARE", 0.6),
-        (registry, "_MAX_CHANGED_SHARE", 100),
+        (result_registry, "_MAX_CHANGED_SHARE", 100),
     ]:
         monkeypatch.setattr(module, name, value)

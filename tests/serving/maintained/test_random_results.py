@@ -13,9 +13,9 @@ from crossfeed.model.stored_view import StoredView
 from crossfeed.serving.maintained.results import MaintainedScan
 from crossfeed.serving.scan.deltas import compute_delta
 from crossfeed.serving.scan.operands import UnsupportedError
-from crossfeed.serving.scan.requests import Aggregate, Call
 from crossfeed.serving.scan.rows import RowStream
 from crossfeed.serving.scan.scan import Scan
+from crossfeed.serving.scan_requests import Aggregate, Call
 from tests.serving.scan.random_values import NUMBERS, TEXTS, ValueGenerator, build_view, change_relation
 from tests.serving.store.reference import ComparedTable, build_binary, count_rows, format_value
 

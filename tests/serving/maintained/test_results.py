@@ -7,12 +7,13 @@ import duckdb
 import psycopg
 import pytest
 
-from crossfeed.serving.maintained import log_scans, registry, results
+from crossfeed.serving.execution import local_query
+from crossfeed.serving.maintained import log_scans, results
 from crossfeed.serving.maintained.extrema import recompute_extrema
-from crossfeed.serving.scan import local_query
 from crossfeed.serving.scan.deltas import compute_delta
+from crossfeed.serving.shared_memory import get_shared_heap
 from crossfeed.serving.shortcuts import Shortcuts
-from crossfeed.serving.store.shared_memory import get_shared_heap
+from crossfeed.serving.store import result_registry
 from tests.serving.gateway import Gateway, apply_delta, build_keys, build_status, load_view
 
 pytestmark = [pytest.mark.integration, pytest.mark.slow]
@@ -138,7 +139,7 @@ def test_unread_result_releases_its_version(gateway, monkeypatch):
     with gateway.connect() as connection:
         warm_up(gateway, connection, "SELECT count(*) FROM events")
     pinned = [weakref.ref(version) for version in get_version(gateway).results.pinned_versions.values()]
-    monkeypatch.setattr(registry, "_MAX_CHANGED_SHARE", 0.001)
+    monkeypatch.setattr(result_registry, "_MAX_CHANGED_SHARE", 0.001)
     for row_id in range(40):
         replace_row(gateway, row_id)
     gc.collect()
@@ -151,7 +152,7 @@ def test_logged_result_pins_no_version_and_ends_with_its_log(gateway, monkeypatc
         warm_up(gateway, connection, "SELECT kind, max(weight) FROM events GROUP BY 1")
     assert not registry_object.pinned_versions
     for name in ("_LOG_BYTES_PER_ROW", "_MIN_LOG_BYTES", "_MIN_LOGGED_VERSION_COUNT"):
-        monkeypatch.setattr(registry, name, 0)
+        monkeypatch.setattr(result_registry, name, 0)
     for row_id in range(40):
         replace_row(gateway, row_id)
         if log := registry_object.change_log:

@@ -6,7 +6,7 @@ import re
 import pytest
 
 from benchmarks.generated_view import FAIR_TYPES, GeneratedView, build_size
-from crossfeed.serving.planning import group_search
+from crossfeed.serving.execution import group_search
 from crossfeed.serving.scan import candidates
 from crossfeed.serving.shortcuts import Shortcuts
 from crossfeed.serving.sql.result_cache import ResultCache

@@ -2,8 +2,8 @@
 
 import pytest
 
-from crossfeed.serving.planning.runner import PlanRunner
-from crossfeed.serving.sharding.query import ShardedQuery
+from crossfeed.serving.execution.runner import PlanRunner
+from crossfeed.serving.sessions.sharded_query import ShardedQuery
 from crossfeed.serving.shortcuts import Shortcuts
 from crossfeed.serving.sql.result_cache import ResultCache
 from tests.serving.gateway import Gateway, load_view

@@ -2,7 +2,7 @@
 
 from crossfeed.model.plan import Expression, InputColumn
 from crossfeed.model.stored_view import Dimension, StoredView
-from crossfeed.serving.scan.requests import Call
+from crossfeed.serving.scan_requests import Call
 from tests.serving.store.reference import build_binary, build_relation
 
 TIMESTAMP_TZ = "TIMESTAMP WITH TIME ZONE"

@@ -7,7 +7,7 @@ import pytest
 
 from crossfeed.serving.scan import joins, rows
 from crossfeed.serving.store.buffers import BufferPool
-from tests.serving.scan.test_local_queries import ComparedViews
+from tests.serving.execution.test_local_queries import ComparedViews
 
 KEYS_SQL = """
     SELECT i AS id, k::{0} AS number, (k / 2)::DECIMAL(12,{1}) AS price, 'key ' || k AS name,

@@ -9,8 +9,8 @@ from crossfeed.model.plan import InputColumn
 from crossfeed.model.private_database import open_private_database
 from crossfeed.model.stored_view import StoredView
 from crossfeed.serving.scan.plan import ScanContext
-from crossfeed.serving.scan.requests import Aggregate, Call
 from crossfeed.serving.scan.scan import Scan
+from crossfeed.serving.scan_requests import Aggregate, Call
 from crossfeed.serving.store.buffers import BufferPool
 from tests.serving.store.reference import ComparedTable, build_binary, build_relation
 

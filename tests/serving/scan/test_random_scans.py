@@ -7,8 +7,8 @@ import duckdb
 import pytest
 
 from crossfeed.model.stored_view import StoredView
-from crossfeed.serving.scan.requests import Aggregate, Call, TopRows
 from crossfeed.serving.scan.scan import Scan
+from crossfeed.serving.scan_requests import Aggregate, Call, TopRows
 from tests.serving.scan.random_values import NUMBERS, TIMES, ValueGenerator, build_view, change_relation
 from tests.serving.store.reference import ComparedTable, build_binary, format_value
 

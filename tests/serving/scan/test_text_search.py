@@ -6,7 +6,7 @@ import pytest
 
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.stored_view import StoredView
-from crossfeed.serving.scan.requests import Call
+from crossfeed.serving.scan_requests import Call
 from crossfeed.serving.store import fact_table
 from tests.serving.gateway import Gateway, load_view
 from tests.serving.store.reference import ComparedTable, build_relation

@@ -13,7 +13,7 @@ from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.errors import TransientError
 from crossfeed.serving.planning.plan import PLACEHOLDER_PREFIX, QueryPlan, QueryStep, ScanRequest
-from crossfeed.serving.scan.requests import Call
+from crossfeed.serving.scan_requests import Call
 from crossfeed.serving.sharding import client
 from crossfeed.serving.sharding.fragments import encode_plan
 from tests.serving.gateway import FREIGHT_SQL, apply_delta, build_keys, build_status, fetch_count

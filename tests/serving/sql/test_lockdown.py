@@ -11,7 +11,7 @@ import trustme
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.row_errors import ErrorSample, RowError, ViewErrors
-from crossfeed.serving.sql.egress import EgressRow
+from crossfeed.serving.administration.egress import EgressRow
 from crossfeed.serving.wire.connections import check_listen_address
 from tests.serving.gateway import DUCKDB_OPTIONS, FREIGHT_SQL, Gateway, build_status, load_view
 

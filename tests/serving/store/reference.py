@@ -11,9 +11,9 @@ from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import StoredRelation
 from crossfeed.model.types import get_arrow_type
-from crossfeed.serving.scan.requests import Call
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.scan.values import parse_view_expression
+from crossfeed.serving.scan_requests import Call
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
 
 

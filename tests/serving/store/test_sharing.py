@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 
 from crossfeed.model.errors import CacheCorruptionError
+from crossfeed.serving.shared_memory import SharedMapping, allocate_shared, get_shared_heap
 from crossfeed.serving.store.buffers import BufferPool
-from crossfeed.serving.store.shared_memory import SharedMapping, allocate_shared, get_shared_heap
 from crossfeed.serving.store.sharing import Publisher, Subscriber, Update
 from tests.serving.store.reference import ComparedTable, build_binary
 from tests.serving.store.test_tables import CUSTOMER, NOTE, VIEW, select_orders

@@ -8,8 +8,8 @@ import pytest
 from crossfeed.model.errors import CacheCorruptionError, DataError
 from crossfeed.model.plan import Expression, InputColumn
 from crossfeed.model.stored_view import Dimension, StoredView
-from crossfeed.serving.scan.requests import Aggregate, Call, TopRows
 from crossfeed.serving.scan.scan import Scan
+from crossfeed.serving.scan_requests import Aggregate, Call, TopRows
 from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.index_builds import fill_key_index
 from crossfeed.serving.store.stored_table import RelationDelta

@@ -6,7 +6,7 @@ import pytest
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.serving.admission import Cancellation
-from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.subscriptions import net_rows
 
 

@@ -9,7 +9,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 
-from crossfeed.serving.sql.executor import MAX_PORTAL_COUNT
+from crossfeed.serving.sessions.executor import MAX_PORTAL_COUNT
 from crossfeed.serving.wire import results
 from tests.serving.gateway import FREIGHT_SQL, Gateway, load_view
 from tests.waiting import wait_until

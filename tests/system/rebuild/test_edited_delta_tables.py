@@ -14,7 +14,7 @@ from crossfeed.cluster.transport.messages import HeadRead
 from crossfeed.config.loader import load_config
 from crossfeed.model.position_scopes import PositionScope
 from crossfeed.model.positions import Position
-from crossfeed.serving.sql.wait_target import WaitTarget
+from crossfeed.serving.sessions.wait_target import WaitTarget
 from crossfeed.serving.store.build_reports import BuildReports
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import open_storage

@@ -6,10 +6,10 @@ from collections.abc import Callable
 
 from crossfeed.serving.administration.messages import ReaderActivity, SessionState
 from crossfeed.serving.administration.statistics import Statistics, mask_literals
-from crossfeed.serving.administration.usage import Method, start_usage
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError
 from crossfeed.serving.sql.lexer import Token, join_tokens
+from crossfeed.serving.usage import Method, start_usage
 
 _MAX_QUERY_LENGTH, _MAX_QUERY_TOKEN_COUNT = 4096, 2000
 _STATES = {b"I": "idle", b"T": "idle in transaction", b"E": "idle in transaction (aborted)"}

@@ -16,18 +16,18 @@ from functools import lru_cache
 import duckdb
 import msgspec
 
+from crossfeed.model.names import fold_case
 from crossfeed.model.plan import Expression, InputColumn
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import StoredView
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors
-from crossfeed.serving.planning import syntax
+from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.planning.values import ValueConverter
-from crossfeed.serving.scan.requests import Value
 from crossfeed.serving.scan.values import ViewBinder
+from crossfeed.serving.scan_requests import Value
+from crossfeed.serving.sql import syntax
 from crossfeed.serving.sql.access import check_query
-from crossfeed.serving.sql.lexer import fold_case
-from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.view_state import ViewState, ViewStates
 

@@ -9,9 +9,9 @@ from crossfeed.model.types import quote_identifier
 from crossfeed.serving.definitions.service import StoredDefinitions
 from crossfeed.serving.definitions.table_names import NAME_KINDS, list_table_names
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.sql.lexer import MAX_TOKEN_COUNT, Token, tokenize_sql
 from crossfeed.serving.sql.postgres.relations import SavedRelation
+from crossfeed.serving.sql.syntax import VIEW_SCHEMA
 from crossfeed.serving.wire.startup import Login
 
 

@@ -9,8 +9,8 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from crossfeed.model.names import truncate_identifier
-from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.sql.lexer import Token, TokenKind
+from crossfeed.serving.sql.syntax import VIEW_SCHEMA
 from crossfeed.serving.wire.startup import DATABASE_NAME
 
 NAME_KINDS = (TokenKind.WORD, TokenKind.QUOTED_NAME)

@@ -20,7 +20,7 @@ from crossfeed.serving.scan.membership import build_member_test
 from crossfeed.serving.scan.operands import UnsupportedError, decode_operand
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Filter
-from crossfeed.serving.scan.requests import Aggregate, Value
+from crossfeed.serving.scan_requests import Aggregate, Value
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
 
 _MAX_COUNTED_DOMAIN_SIZE = 2**16

@@ -16,7 +16,7 @@ from crossfeed.serving.maintained.multisets import Multisets, merge_multisets
 from crossfeed.serving.scan.aggregation import compute_groups
 from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.plan import ScanPlan
-from crossfeed.serving.scan.requests import Aggregate, Value
+from crossfeed.serving.scan_requests import Aggregate, Value
 from crossfeed.serving.store.segments import Encoding
 from crossfeed.serving.store.words import NULL_WORD, Words, encode_words
 

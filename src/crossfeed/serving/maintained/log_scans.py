@@ -13,7 +13,7 @@ from crossfeed.serving.maintained.multisets import Multisets, find_extrema
 from crossfeed.serving.maintained.rollups import restrict_words
 from crossfeed.serving.scan.evaluation import list_columns
 from crossfeed.serving.scan.plan import ScanPlan
-from crossfeed.serving.scan.requests import Aggregate, Value
+from crossfeed.serving.scan_requests import Aggregate, Value
 from crossfeed.serving.store.sharing import wait_for_owner
 from crossfeed.serving.store.stored_table import TableVersion
 
@@ -59,7 +59,8 @@ class LogScan:
 
         Return None if the log lacks those rows, or if they are too many. Raises UnsupportedError.
         """
-        if not (log := version.results and version.results.change_log) or version.view != self._view:
+        log = version.results and version.results.change_log
+        if not isinstance(log, ChangeLog) or version.view != self._view:
             return None
         if (rows := log.rows).sequence < (last_sequence := max(sequence, version.sequence)):
             rows = wait_for_owner(log, ChangeLog.request_rows, last_sequence)

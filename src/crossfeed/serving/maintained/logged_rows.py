@@ -16,7 +16,7 @@ from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import StoredRelation, StoredView
 from crossfeed.model.types import get_arrow_type
 from crossfeed.serving.scan.plan import ScanContext, ScanPlan
-from crossfeed.serving.scan.requests import Value
+from crossfeed.serving.scan_requests import Value
 from crossfeed.serving.store.delete_bitmaps import PAGE_SIZE, DeletedRows
 from crossfeed.serving.store.fact_table import FactVersion, FilterCounts
 from crossfeed.serving.store.segments import BLOCKS_PER_SEGMENT, ColumnSegment, Encoding

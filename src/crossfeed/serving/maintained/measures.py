@@ -15,7 +15,7 @@ from crossfeed.serving.scan.kernel import HIGH_LIMB_EXPONENT, LOW_LIMB_EXPONENT
 from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.operators import build_limb
 from crossfeed.serving.scan.quantiles import compute_windows, finish_windows
-from crossfeed.serving.scan.requests import Aggregate, Call, Value
+from crossfeed.serving.scan_requests import Aggregate, Call, Value
 from crossfeed.serving.store.words import decode_words
 
 ROW_COUNT = Aggregate("count")

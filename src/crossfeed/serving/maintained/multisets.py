@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, Mask, expand_ranges
-from crossfeed.serving.scan.requests import Aggregate
+from crossfeed.serving.scan_requests import Aggregate
 from crossfeed.serving.store.words import NULL_WORD, Words
 
 

@@ -4,13 +4,13 @@ from collections.abc import Callable
 
 import pyarrow as pa
 
-from crossfeed.serving.administration.usage import Method, add_usage
 from crossfeed.serving.maintained.groups import Groups
 from crossfeed.serving.maintained.log_scans import LogScan
 from crossfeed.serving.maintained.measures import MeasureList
-from crossfeed.serving.maintained.registry import ResultRegistry, StoredResult
+from crossfeed.serving.store.result_registry import ResultRegistry, StoredResult
 from crossfeed.serving.store.sharing import call_owner, notify_owner
 from crossfeed.serving.store.stored_table import TableVersion
+from crossfeed.serving.usage import Method, add_usage
 
 MAX_BYTES = 4 << 20
 """No reader copies a larger result."""

@@ -18,22 +18,23 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from crossfeed.model.plan import InputColumn
-from crossfeed.serving.administration.usage import Method, add_usage
 from crossfeed.serving.maintained import repeats
+from crossfeed.serving.maintained.change_log import ChangeLog
 from crossfeed.serving.maintained.extrema import recompute_extrema
 from crossfeed.serving.maintained.groups import Combination, Groups, combine_groups, scan_groups
 from crossfeed.serving.maintained.log_scans import LogScan
 from crossfeed.serving.maintained.measures import MeasureList
-from crossfeed.serving.maintained.registry import Advice, Request, ResultRegistry, StoredResult
 from crossfeed.serving.maintained.rollups import RollupUse, plan_rollup_uses
 from crossfeed.serving.scan.aggregation import compute_groups
 from crossfeed.serving.scan.deltas import compute_delta
 from crossfeed.serving.scan.evaluation import list_columns
 from crossfeed.serving.scan.operands import MemoryLimitError, UnsupportedError
 from crossfeed.serving.scan.plan import ScanPlan
-from crossfeed.serving.scan.requests import Aggregate, Value
 from crossfeed.serving.scan.scan import Scan
+from crossfeed.serving.scan_requests import Aggregate, Value
+from crossfeed.serving.store.result_registry import Advice, Request, ResultRegistry, StoredResult
 from crossfeed.serving.store.sharing import call_owner, notify_owner
+from crossfeed.serving.usage import Method, add_usage
 
 MIN_ROW_COUNT = 500_000
 """A smaller scan takes less time than a delta's fixed cost."""
@@ -144,7 +145,9 @@ class MaintainedScan:
         requests = [request, *map(_build_rollup_request, uses)]
         if self._scan.max_row_count < FIRST_LOOKUP_FACTOR * MIN_ROW_COUNT and not self._is_seen(requests):
             return None
-        advice = call_owner(self._registry, ResultRegistry.get_advice, requests, self._scan.max_row_count)
+        advice = call_owner(
+            self._registry, ResultRegistry.get_advice, requests, self._scan.max_row_count, ChangeLog
+        )
         if advice.request_index:
             use, rollup_request = uses[advice.request_index - 1], requests[advice.request_index]
             try:

@@ -24,7 +24,7 @@ from crossfeed.serving.scan.operands import UnsupportedError, decode_operand, ge
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Filter
 from crossfeed.serving.scan.ranges import WordRange, find_word_range
-from crossfeed.serving.scan.requests import Aggregate, Call, Value
+from crossfeed.serving.scan_requests import Aggregate, Call, Value
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
 
 ROWS_PER_GROUP = 32

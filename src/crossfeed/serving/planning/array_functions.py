@@ -9,9 +9,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import widen_decimals
+from crossfeed.serving.encoding.values import format_decimals
 from crossfeed.serving.planning.plan import MergedColumn
 from crossfeed.serving.store.words import NULL_WORD, encode_words
-from crossfeed.serving.wire.encoding import format_decimals
 
 MAX_ROW_COUNT = 20_000
 # A sum of `MAX_ROW_COUNT` such values has at most 38 digits. Arrow does not report an overflow.

@@ -3,12 +3,12 @@
 import itertools
 from collections.abc import Iterator, Sequence
 
-from crossfeed.serving.planning import syntax
+from crossfeed.model.names import fold_case
 from crossfeed.serving.planning.sources import Source
-from crossfeed.serving.planning.syntax import Node
 from crossfeed.serving.planning.values import is_constant
-from crossfeed.serving.scan.requests import Value
-from crossfeed.serving.sql.lexer import fold_case
+from crossfeed.serving.scan_requests import Value
+from crossfeed.serving.sql import syntax
+from crossfeed.serving.sql.syntax import Node
 
 
 def list_equalities(select: Node, source: Source) -> Iterator[tuple[Node, Node, Node]]:

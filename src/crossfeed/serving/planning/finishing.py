@@ -31,7 +31,7 @@ from crossfeed.serving.planning.array_functions import (
     sort_rows,
 )
 from crossfeed.serving.planning.plan import Finish, MergedColumn
-from crossfeed.serving.scan.requests import Call, Value
+from crossfeed.serving.scan_requests import Call, Value
 
 _COMPARISONS = {
     "=": "equal",

@@ -29,7 +29,7 @@ from crossfeed.serving.planning.plan import (
 from crossfeed.serving.planning.reductions import ReducingEmitter
 from crossfeed.serving.planning.rules import get_only_view, is_view, list_leaves
 from crossfeed.serving.planning.scan_emitter import PlannedScan
-from crossfeed.serving.scan.requests import Value
+from crossfeed.serving.scan_requests import Value
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.traversal import find_input_aliases, is_row_function, is_volatile
 from crossfeed.serving.sql.emitter.queries import LateSql

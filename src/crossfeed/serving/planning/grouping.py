@@ -9,8 +9,8 @@ residual condition keeps, drops or repeats all of them. The SELECT then merges t
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from crossfeed.model.names import fold_case
 from crossfeed.model.types import quote_identifier
-from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.partial_aggregates import (
     DUPLICATE_INSENSITIVE_AGGREGATES,
     needs_summaries,
@@ -18,10 +18,10 @@ from crossfeed.serving.planning.partial_aggregates import (
 )
 from crossfeed.serving.planning.plan import AggregateCall, ScanRequest
 from crossfeed.serving.planning.sources import Source
-from crossfeed.serving.planning.syntax import Node
 from crossfeed.serving.planning.values import is_constant
-from crossfeed.serving.scan.requests import Value
-from crossfeed.serving.sql.lexer import fold_case
+from crossfeed.serving.scan_requests import Value
+from crossfeed.serving.sql import syntax
+from crossfeed.serving.sql.syntax import Node
 
 
 class _SplitAggregate(NamedTuple):

@@ -4,11 +4,11 @@ from collections.abc import Mapping, Sequence
 
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.schema import Column
-from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.sources import Source
-from crossfeed.serving.planning.syntax import Node
 from crossfeed.serving.planning.values import build_choice
-from crossfeed.serving.scan.requests import Call, Value
+from crossfeed.serving.scan_requests import Call, Value
+from crossfeed.serving.sql import syntax
+from crossfeed.serving.sql.syntax import Node
 
 # Equal values of these types are identical, and no comparison with that kind of literal fails on a row.
 _LITERAL_KINDS_BY_TYPE = {

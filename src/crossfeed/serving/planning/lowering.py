@@ -11,14 +11,14 @@ from contextlib import contextmanager
 from dataclasses import replace
 
 from crossfeed.serving.planning.plan import AggregateCall, SortValue
-from crossfeed.serving.scan.requests import Operator, Value
-from crossfeed.serving.sql.analysis import catalog, tree
+from crossfeed.serving.scan_requests import Operator, Value
+from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.traversal import build_conjunction, split_conjunction
 from crossfeed.serving.sql.emitter import operations
 from crossfeed.serving.sql.emitter.context import TranslationContext
 from crossfeed.serving.sql.emitter.queries import QueryEmitter
 from crossfeed.serving.sql.templates.date_formats import reads_minutes
-from crossfeed.serving.sql.values import nodes
+from crossfeed.serving.sql.values import catalog, nodes
 from crossfeed.serving.sql.values.calls import DuckDbAggregate, SortItem
 from crossfeed.serving.sql.values.comparison import build_sort_key
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, Expression

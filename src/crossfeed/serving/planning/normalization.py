@@ -5,13 +5,13 @@ import itertools
 import re
 from collections.abc import Collection, Iterator, Mapping, Sequence
 
+from crossfeed.model.names import fold_case
 from crossfeed.model.schema import Column
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.sources import SourceFinder
-from crossfeed.serving.planning.syntax import VIEW_SCHEMA, Node
+from crossfeed.serving.sql import syntax
 from crossfeed.serving.sql.functions import CLOCK_FUNCTIONS, CLOCK_KEYWORDS
-from crossfeed.serving.sql.lexer import fold_case
+from crossfeed.serving.sql.syntax import VIEW_SCHEMA, Node
 
 _MODIFIER_TYPES = ("DISTINCT_MODIFIER", "ORDER_MODIFIER", "LIMIT_MODIFIER")
 _NEGATIVE_ZERO = re.compile(r"-[0.]+(?:[eE].*)?")

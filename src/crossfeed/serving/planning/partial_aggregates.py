@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import msgspec
 
 from crossfeed.serving.planning.plan import AggregateCall
-from crossfeed.serving.scan.requests import Call
+from crossfeed.serving.scan_requests import Call
 
 _ROW_AGGREGATES = ("arbitrary", "first", "last")
 DUPLICATE_INSENSITIVE_AGGREGATES = ("any_value", "bit_and", "bit_or", "bool_and", "bool_or", "max", "min")

@@ -8,7 +8,7 @@ import msgspec
 
 from crossfeed.serving.planning.plan import PLACEHOLDER_PREFIX
 from crossfeed.serving.planning.values import escape_braces
-from crossfeed.serving.scan.requests import Call
+from crossfeed.serving.scan_requests import Call
 
 PartT = TypeVar("PartT")
 

@@ -8,7 +8,7 @@ import msgspec
 
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.types import quote_identifier
-from crossfeed.serving.scan.requests import Value
+from crossfeed.serving.scan_requests import Value
 
 PLACEHOLDER_PREFIX = f"p{secrets.token_hex(12)}_"
 """Clients cannot know it, since every placeholder is replaced before DuckDB binds or runs anything."""

@@ -12,9 +12,9 @@ from typing import Literal
 
 import msgspec
 
+from crossfeed.model.names import fold_case
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.schema import Column
-from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.equalities import list_correlations, list_equalities, list_key_matches
 from crossfeed.serving.planning.grouping import GroupPusher
 from crossfeed.serving.planning.having import list_key_conditions
@@ -34,11 +34,11 @@ from crossfeed.serving.planning.plan import (
     SortValue,
 )
 from crossfeed.serving.planning.sources import Source, SourceFinder, is_view
-from crossfeed.serving.planning.syntax import Node
 from crossfeed.serving.planning.values import ValueConverter, build_key_test, find_constant_keys, is_constant
-from crossfeed.serving.scan.requests import Call, Value
+from crossfeed.serving.scan_requests import Call, Value
+from crossfeed.serving.sql import syntax
 from crossfeed.serving.sql.functions import FunctionClasses
-from crossfeed.serving.sql.lexer import fold_case
+from crossfeed.serving.sql.syntax import Node
 
 _MAX_EVALUATED_ROW_COUNT = 100_000
 _MAX_EVALUATED_GROUP_COUNT = 2_000_000

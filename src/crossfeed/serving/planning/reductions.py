@@ -21,7 +21,7 @@ from crossfeed.serving.planning.rules import (
 from crossfeed.serving.planning.scan_emitter import PlannedScan, ScanEmitter
 from crossfeed.serving.planning.steps import PendingStep
 from crossfeed.serving.planning.values import build_key_test
-from crossfeed.serving.scan.requests import Value
+from crossfeed.serving.scan_requests import Value
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.traversal import describe_tree, find_input_aliases, split_conjunction
 from crossfeed.serving.sql.emitter.operations import build_comparison_keys

@@ -19,15 +19,15 @@ from crossfeed.serving.planning.plan import (
     ScanRequest,
 )
 from crossfeed.serving.planning.steps import PendingStep, StepList
-from crossfeed.serving.scan.requests import Value
+from crossfeed.serving.scan_requests import Value
 from crossfeed.serving.sql.analysis import tree
-from crossfeed.serving.sql.analysis.catalog import Catalog
 from crossfeed.serving.sql.analysis.traversal import list_outer_cte_names, list_subqueries
 from crossfeed.serving.sql.emitter.context import TranslationContext
 from crossfeed.serving.sql.emitter.operations import build_comparison_keys
 from crossfeed.serving.sql.emitter.queries import LateSql
 from crossfeed.serving.sql.emitter.rows import Rows, list_stored_parts
 from crossfeed.serving.sql.values import nodes
+from crossfeed.serving.sql.values.catalog import Catalog
 from crossfeed.serving.sql.values.expression import Expression
 
 MAX_EVALUATED_ROW_COUNT = 100_000

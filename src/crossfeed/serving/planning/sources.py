@@ -4,12 +4,11 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+from crossfeed.model.names import fold_case
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier
-from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.plan import SortValue, format_value
-from crossfeed.serving.planning.syntax import VIEW_SCHEMA, Node
 from crossfeed.serving.planning.values import (
     MAX_REPEATED_LENGTH,
     ValueConverter,
@@ -17,9 +16,10 @@ from crossfeed.serving.planning.values import (
     escape_braces,
     is_constant,
 )
-from crossfeed.serving.scan.requests import Call, Value
+from crossfeed.serving.scan_requests import Call, Value
+from crossfeed.serving.sql import syntax
 from crossfeed.serving.sql.functions import FunctionClasses
-from crossfeed.serving.sql.lexer import fold_case
+from crossfeed.serving.sql.syntax import VIEW_SCHEMA, Node
 
 _PRESERVING_JOIN_TYPES = {"left": ("INNER", "LEFT", "SEMI", "ANTI"), "right": ("INNER", "RIGHT")}
 # The joins in which a row of this side has no effect unless it has a match.

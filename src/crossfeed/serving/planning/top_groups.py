@@ -13,9 +13,9 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, get_array
-from crossfeed.serving.planning import syntax
-from crossfeed.serving.planning.syntax import Node
-from crossfeed.serving.sql.lexer import fold_case
+from crossfeed.model.names import fold_case
+from crossfeed.serving.sql import syntax
+from crossfeed.serving.sql.syntax import Node
 from crossfeed.serving.store.words import NULL_WORD, encode_words
 
 MIN_GROUP_COUNT = 1000

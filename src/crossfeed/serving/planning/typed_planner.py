@@ -20,15 +20,15 @@ from crossfeed.serving.planning.plan import Finish, JoinRequest, QueryPlan, Quer
 from crossfeed.serving.planning.rules import RuleSet, get_only_view, mark_views, split_equality
 from crossfeed.serving.planning.scan_emitter import PlannedScan, PlanOptions
 from crossfeed.serving.planning.steps import OrderedStep
-from crossfeed.serving.scan.requests import Value
+from crossfeed.serving.scan_requests import Value
 from crossfeed.serving.sql.analysis import tree
-from crossfeed.serving.sql.analysis.catalog import Catalog, Volatility
 from crossfeed.serving.sql.analysis.conversion import AnalyzedQuery
 from crossfeed.serving.sql.analysis.traversal import walk_tree
 from crossfeed.serving.sql.emitter.context import TranslationContext
 from crossfeed.serving.sql.emitter.translation import emit_statement, format_output
 from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.calls import SortItem
+from crossfeed.serving.sql.values.catalog import Catalog, Volatility
 from crossfeed.serving.wire.pg_types import INT2, INT4, INT8
 
 

@@ -11,10 +11,10 @@ from collections.abc import Callable, Collection, Sequence
 
 from crossfeed.model.types import quote_identifier, quote_literal
 from crossfeed.serving.admission import check_cancellation
-from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.plan import PLACEHOLDER_PREFIX, format_value
-from crossfeed.serving.planning.syntax import Node
-from crossfeed.serving.scan.requests import Call, Operator, Value
+from crossfeed.serving.scan_requests import Call, Operator, Value
+from crossfeed.serving.sql import syntax
+from crossfeed.serving.sql.syntax import Node
 
 MAX_REPEATED_LENGTH = 10_000
 """The longest text of a value that may be used twice. Without a limit, text could grow exponentially."""

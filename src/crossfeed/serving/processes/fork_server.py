@@ -17,10 +17,10 @@ from collections.abc import Callable
 from contextlib import closing
 from functools import partial
 
+from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.processes.messages import ReaderSettings
 from crossfeed.serving.processes.reader import run_reader
 from crossfeed.serving.sql.postgres.data_directory import prepare_image
-from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.warmup import compile_serving_kernels
 
 _PR_SET_PDEATHSIG, _PR_SET_NAME = 1, 15

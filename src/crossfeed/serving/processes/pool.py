@@ -20,8 +20,8 @@ from crossfeed.serving.node_state import NodeField, NodeState, ReaderField
 from crossfeed.serving.processes import messages
 from crossfeed.serving.processes.channel import Channel, Failure, encode_message
 from crossfeed.serving.processes.fork_server import ForkServer
+from crossfeed.serving.shared_memory import get_shared_heap
 from crossfeed.serving.store.instance import read_default_memory_limit, read_memory_limit
-from crossfeed.serving.store.shared_memory import get_shared_heap
 from crossfeed.serving.store.sharing import SHORT_CALLS, Publisher, Subscription, Update
 from crossfeed.serving.watchdog import measure_private_memory
 

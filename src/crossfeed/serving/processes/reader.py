@@ -20,20 +20,20 @@ from crossfeed.columnar.allocators import release_free_memory
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.serving.administration.messages import CollectActivity, SignalSession
 from crossfeed.serving.admission import end_time_slice
-from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
+from crossfeed.serving.context import ReaderContext
+from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.node_state import NodeField, NodeState, ReaderField
 from crossfeed.serving.processes import messages
 from crossfeed.serving.processes.channel import Channel, Failure, encode_message
 from crossfeed.serving.processes.messages import ReaderSettings, Root
+from crossfeed.serving.sessions.server import SessionServer
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sharding.fragment_server import FragmentServer
-from crossfeed.serving.store.database import QueryDatabase
-from crossfeed.serving.store.shared_memory import SharedMapping
+from crossfeed.serving.shared_memory import SharedMapping
 from crossfeed.serving.store.sharing import Subscriber, Update
 from crossfeed.serving.store.version_bounds import UpperBoundCache
-from crossfeed.serving.store.view_state import SnapshotScope
+from crossfeed.serving.store.view_state import SnapshotConfirmation, SnapshotScope
 from crossfeed.serving.wire.connections import KEY_LENGTH
-from crossfeed.serving.wire.server import SessionServer
 
 _REPORT_INTERVAL, _RELEASE_INTERVAL = 0.25, 10.0
 _IDLE_SECONDS = 0.25

@@ -26,13 +26,13 @@ from crossfeed.serving.scan.operands import (
 )
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.quantiles import Quantiles
-from crossfeed.serving.scan.requests import Aggregate, Value
 from crossfeed.serving.scan.rows import estimate_row_count
 from crossfeed.serving.scan.sorted_values import (
     count_distinct_words,
     list_distinct_words,
     summarize_distinct_words,
 )
+from crossfeed.serving.scan_requests import Aggregate, Value
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, encode_words
 
 _LARGE_STATE_COUNT = 2**23

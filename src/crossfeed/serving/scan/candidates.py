@@ -44,8 +44,8 @@ from crossfeed.serving.scan.operands import (
 )
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Filter
-from crossfeed.serving.scan.requests import Aggregate, Call, Value
 from crossfeed.serving.scan.view_scan import ViewScan
+from crossfeed.serving.scan_requests import Aggregate, Call, Value
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, Words, encode_words
 
 SKETCH_BIT_COUNTS = (14, 17, 20)

@@ -12,8 +12,8 @@ from crossfeed.serving.scan.operands import Operand, UnsupportedError
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import ADDRESS, Filter, Program, Task, emit_words
 from crossfeed.serving.scan.pruning import BlockSelection
-from crossfeed.serving.scan.requests import Value
 from crossfeed.serving.scan.rows import read_fact_values
+from crossfeed.serving.scan_requests import Value
 from crossfeed.serving.store.fact_table import FactVersion
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, WordChunk
 from crossfeed.serving.store.stored_table import TableVersion

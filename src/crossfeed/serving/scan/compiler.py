@@ -29,8 +29,8 @@ from crossfeed.serving.scan.operands import (
 )
 from crossfeed.serving.scan.operators import apply_operator
 from crossfeed.serving.scan.ranges import MIRRORED_OPERATORS, find_members, find_word_range, parse_words
-from crossfeed.serving.scan.requests import KERNEL_OPERATORS, Call, Value
 from crossfeed.serving.scan.text_search import TextSearch
+from crossfeed.serving.scan_requests import KERNEL_OPERATORS, Call, Value
 from crossfeed.serving.store.segments import ColumnSegment, WordChunk
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, encode_words

@@ -14,7 +14,7 @@ from crossfeed.model.plan import InputColumn
 from crossfeed.model.stored_view import StoredView
 from crossfeed.model.types import get_arrow_type, get_carried_type
 from crossfeed.serving.errors import SqlError
-from crossfeed.serving.scan.requests import Call, Value
+from crossfeed.serving.scan_requests import Call, Value
 
 ResultT = TypeVar("ResultT")
 

@@ -17,7 +17,7 @@ from crossfeed.serving.scan.operands import (
     decode_operand,
     shift_operand,
 )
-from crossfeed.serving.scan.requests import Call, Operator, Value
+from crossfeed.serving.scan_requests import Call, Operator, Value
 from crossfeed.serving.store.words import NULL_WORD, Words, encode_words
 
 _TEMPLATE = "error('only the scan kernel has this operator')"

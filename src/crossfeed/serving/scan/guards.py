@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from crossfeed.model.plan import InputColumn
 from crossfeed.serving.planning.values import build_choice
-from crossfeed.serving.scan.requests import Call, Value
+from crossfeed.serving.scan_requests import Call, Value
 
 _FALSE = Call("false")
 

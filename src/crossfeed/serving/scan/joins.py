@@ -22,9 +22,9 @@ from crossfeed.serving.scan.membership import build_member_test
 from crossfeed.serving.scan.operands import UnsupportedError, get_exact_limits
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Filter
-from crossfeed.serving.scan.requests import Value
 from crossfeed.serving.scan.rows import RowStream, estimate_row_count
 from crossfeed.serving.scan.view_scan import ViewScan
+from crossfeed.serving.scan_requests import Value
 from crossfeed.serving.store.segments import ColumnValues
 from crossfeed.serving.store.words import encode_words
 

@@ -16,10 +16,9 @@ from crossfeed.serving.planning.plan import AggregateCall, format_value
 from crossfeed.serving.planning.values import build_choice, escape_braces
 from crossfeed.serving.scan.guards import split_guards
 from crossfeed.serving.scan.operands import UnsupportedError, get_exact_limits
-from crossfeed.serving.scan.ranks import has_exact_rank
-from crossfeed.serving.scan.requests import Aggregate, Call, Value
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.scan.values import ViewBinder
+from crossfeed.serving.scan_requests import Aggregate, Call, Value, has_exact_rank
 
 _FRACTION = re.compile(r"(?:CAST\(')?(0?\.\d+|[01](?:\.0*)?)(?:' AS DOUBLE\))?")
 _MIN_SPREAD_SHARE = 1e-3

@@ -8,7 +8,7 @@ import duckdb
 from crossfeed.serving.planning.values import escape_braces, is_string_literal
 from crossfeed.serving.scan.evaluation import Evaluator
 from crossfeed.serving.scan.operands import get_exact_limits
-from crossfeed.serving.scan.requests import Call, Value
+from crossfeed.serving.scan_requests import Call, Value
 
 _CHOICE_TEMPLATE = "CASE WHEN {0} THEN {1} ELSE {2} END"
 _MAX_NARROW_PRECISION = 18

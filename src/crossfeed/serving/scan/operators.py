@@ -18,7 +18,7 @@ from crossfeed.serving.scan.operands import (
     get_exact_limits,
     shift_operand,
 )
-from crossfeed.serving.scan.requests import Call, Value
+from crossfeed.serving.scan_requests import Call, Value
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
 
 _MAX_EXACT_DOUBLE = 2**53 - 1

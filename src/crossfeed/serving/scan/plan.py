@@ -35,7 +35,7 @@ from crossfeed.serving.scan.programs import (
 )
 from crossfeed.serving.scan.pruning import BlockSelection, RowSubset
 from crossfeed.serving.scan.ranges import find_members, find_word_range
-from crossfeed.serving.scan.requests import Call, Value
+from crossfeed.serving.scan_requests import Call, Value
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, WordChunk
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.words import MAX_WORD

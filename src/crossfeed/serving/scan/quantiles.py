@@ -15,9 +15,9 @@ from crossfeed.serving.scan.kernel import Opcode
 from crossfeed.serving.scan.operands import Operand, combine_operands, shift_operand
 from crossfeed.serving.scan.programs import Filter
 from crossfeed.serving.scan.ranks import compute_ranks, finish_quantile
-from crossfeed.serving.scan.requests import Aggregate
 from crossfeed.serving.scan.sorted_values import sort_words
 from crossfeed.serving.scan.summaries import compute_window, summarize_windows
+from crossfeed.serving.scan_requests import Aggregate
 from crossfeed.serving.store.words import NULL_WORD, Words, encode_words
 
 _MIN_HISTOGRAM_ROW_COUNT = 2**17

@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from crossfeed.serving.scan.evaluation import Evaluator, list_columns
 from crossfeed.serving.scan.operands import get_exact_limits
-from crossfeed.serving.scan.requests import Call, Value
+from crossfeed.serving.scan_requests import Call, Value
 from crossfeed.serving.store.segments import ColumnValues
 from crossfeed.serving.store.words import MAX_WORD, encode_words
 

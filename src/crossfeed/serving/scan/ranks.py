@@ -1,24 +1,10 @@
 """DuckDB's definitions of quantiles, in terms of the values at two ranks."""
 
-from fractions import Fraction
-
 import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes
-from crossfeed.serving.scan.requests import Aggregate
-
-_MAX_DENOMINATOR = 10_000
-
-
-def has_exact_rank(fraction: float) -> bool:
-    """Return whether `ceil(count * fraction)` is that of the ratio that `fraction` stands for, for any count.
-
-    In floats, `100 * 0.55` exceeds 55. DuckDB discards such an excess, unlike PostgreSQL and `compute_ranks`.
-    A relative error of at most 2**-54 is less than half a unit of the product, so rounding removes it.
-    """
-    ratio = Fraction(fraction).limit_denominator(_MAX_DENOMINATOR)
-    return float(ratio) == fraction and Fraction(fraction) - ratio <= ratio / 2**54
+from crossfeed.serving.scan_requests import Aggregate
 
 
 def compute_ranks(aggregate: Aggregate, counts: Indexes) -> np.ndarray:

@@ -22,7 +22,7 @@ from crossfeed.serving.scan.kernel import Counter, Opcode
 from crossfeed.serving.scan.operands import UnsupportedError, decode_operand
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import ADDRESS, Filter, Task, Workspace
-from crossfeed.serving.scan.requests import Call, TopRows, Value
+from crossfeed.serving.scan_requests import Call, TopRows, Value
 from crossfeed.serving.store.fact_table import FactVersion
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, MAX_SEGMENT_ROW_COUNT
 from crossfeed.serving.store.words import MAX_WORD, Words, decode_words, encode_words

@@ -9,9 +9,9 @@ from crossfeed.model.types import get_carried_type
 from crossfeed.serving.scan.aggregation import compute_groups
 from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.plan import ScanContext, ScanPlan
-from crossfeed.serving.scan.requests import Aggregate, TopRows, Value
 from crossfeed.serving.scan.rows import RowStream, restrict_to_top_rows
 from crossfeed.serving.scan.values import parse_view_expression
+from crossfeed.serving.scan_requests import Aggregate, TopRows, Value
 from crossfeed.serving.store.stored_table import TableVersion
 
 _SMALL_ROW_COUNT = 100_000

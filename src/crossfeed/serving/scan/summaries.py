@@ -14,7 +14,7 @@ import pyarrow as pa
 from crossfeed.columnar.arrays import Indexes, build_array, get_offsets_and_data
 from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.ranks import compute_ranks, finish_quantile
-from crossfeed.serving.scan.requests import Aggregate
+from crossfeed.serving.scan_requests import Aggregate
 from crossfeed.serving.store.words import NULL_WORD, Words, decode_words
 
 _WINDOW_HEADER_LENGTH = 2

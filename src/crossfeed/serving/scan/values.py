@@ -8,11 +8,11 @@ from msgspec.structs import replace
 from crossfeed.model.plan import Expression, InputColumn
 from crossfeed.model.stored_view import StoredView
 from crossfeed.model.types import get_carried_type
-from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.values import ValueConverter, escape_braces, inline_operands
 from crossfeed.serving.scan.evaluation import list_columns
 from crossfeed.serving.scan.ranges import split_comparison
-from crossfeed.serving.scan.requests import Call, Operator, Value
+from crossfeed.serving.scan_requests import Call, Operator, Value
+from crossfeed.serving.sql import syntax
 
 _DATE_CAST = re.compile(r"""CAST\(\{0\} AS "?DATE"?\)""", re.IGNORECASE)
 _LOCAL_TIME = r"""(?:\{0\}|CAST\(\{0\} AS "?TIMESTAMP"?\)|timezone\('[\w/+-]+', \{0\}\))"""

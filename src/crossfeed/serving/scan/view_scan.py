@@ -6,10 +6,10 @@ from functools import cached_property
 from crossfeed.serving.scan.evaluation import Evaluator
 from crossfeed.serving.scan.lowering import can_split_range, split_range
 from crossfeed.serving.scan.plan import ScanContext
-from crossfeed.serving.scan.requests import Call, Value
 from crossfeed.serving.scan.rows import SAMPLE_BLOCK_COUNT, estimate_row_count
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.scan.values import ViewBinder
+from crossfeed.serving.scan_requests import Call, Value
 from crossfeed.serving.store.stored_table import TableVersion
 
 

@@ -26,9 +26,9 @@ from crossfeed.cluster.transport.messages import (
 from crossfeed.cluster.transport.network import Network
 from crossfeed.model.errors import TransientError
 from crossfeed.model.status import SnapshotId
-from crossfeed.serving.administration.usage import add_layout, add_usage
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sharding.spool import ChunkLocation, Spool
+from crossfeed.serving.usage import add_layout, add_usage
 from crossfeed.storage.serving_records import QueryNodeEntry, QueryShard
 
 _RENEWAL_INTERVAL = 1.0

@@ -13,21 +13,21 @@ from msgspec.structs import replace
 from crossfeed.cluster.transport.messages import FragmentDone, FragmentRows, RunFragment
 from crossfeed.model.deltas import get_data_name
 from crossfeed.serving.administration.row_filters import filter_version
-from crossfeed.serving.administration.usage import start_usage
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError, SqlState, limit_nesting, translate_query_errors
+from crossfeed.serving.execution.database import QueryDatabase
+from crossfeed.serving.execution.runner import StepDeclinedError
 from crossfeed.serving.planning.plan import QueryPlan
-from crossfeed.serving.planning.runner import StepDeclinedError
 from crossfeed.serving.scan.evaluation import CursorPool
 from crossfeed.serving.sharding.fragments import DECLINED_STATE, decode_plan, list_queries
 from crossfeed.serving.sharding.spool import encode_chunk
 from crossfeed.serving.sql.access import check_query
 from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.sql.templates.fallback_runner import FALLBACK_FUNCTION
-from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.instance import QUERY_NICENESS
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.subscriptions.differences import FragmentInput, resolve_version
+from crossfeed.serving.usage import start_usage
 from crossfeed.serving.watchdog import watch_queries
 from crossfeed.serving.wire.chunks import VECTOR_ROW_COUNT, read_chunk
 

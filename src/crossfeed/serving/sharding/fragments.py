@@ -29,10 +29,10 @@ from crossfeed.serving.planning.plan import (
     ScanRequest,
     format_value,
 )
-from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.scan.kernel_aggregates import build_cast, build_result_column
 from crossfeed.serving.scan.operands import UnsupportedError
-from crossfeed.serving.scan.requests import Call, Value
+from crossfeed.serving.scan_requests import Call, Value
+from crossfeed.serving.sql.syntax import VIEW_SCHEMA
 
 DECLINED_STATE = "CF101"
 """That of a node's reply if it has declined a step. The message is the step's index."""

@@ -18,17 +18,13 @@ import msgspec
 from crossfeed.cluster.transport.messages import ViewReport
 from crossfeed.model.errors import TransientError
 from crossfeed.model.status import ViewStatus
-from crossfeed.serving.context import SnapshotConfirmation
+from crossfeed.serving.execution.database import list_snapshot_ids
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, QueryNodeClient
 from crossfeed.serving.store.build_reports import BEHIND_GROUP_CAUSE, BuildReports, build_unserved_status
-from crossfeed.serving.store.database import (
-    list_snapshot_ids,
-    select_served_builds,
-)
 from crossfeed.serving.store.stored_table import StoredTable
 from crossfeed.serving.store.version_bounds import NO_RANK, get_committed_ranks, get_published_ranks
-from crossfeed.serving.store.view_state import SnapshotScope, ViewState, ViewStates
-from crossfeed.serving.store.view_store import ViewStore
+from crossfeed.serving.store.view_state import SnapshotConfirmation, SnapshotScope, ViewState, ViewStates
+from crossfeed.serving.store.view_store import ViewStore, select_served_builds
 from crossfeed.storage.metadata_store import Entry, MetadataStore
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot

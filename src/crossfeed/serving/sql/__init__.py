@@ -1,1 +1,1 @@
-"""The SQL front end: from a client's statement to its result."""
+"""The SQL front end: parses, checks and analyzes a statement, and translates it for DuckDB."""

@@ -12,16 +12,16 @@ from typing import Any
 
 import duckdb
 
+from crossfeed.model.names import fold_case
 from crossfeed.model.private_database import DATE_SUB_NAMES
 from crossfeed.serving.errors import SqlError, SqlState, build_sql_error
-from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.sql.allowed_functions import ALLOWED_FUNCTIONS
 from crossfeed.serving.sql.commands import build_read_only_error
 from crossfeed.serving.sql.functions import VALUE_KEYWORDS
-from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.sql.nesting import Aliases, add_aliases, check_nesting, find_computed_path
 from crossfeed.serving.sql.size_guards import find_size_guard
-from crossfeed.serving.store.instance import STATUS_SCHEMA, SystemCatalog
+from crossfeed.serving.sql.syntax import VIEW_SCHEMA
+from crossfeed.serving.sql.system_catalog import STATUS_SCHEMA, SystemCatalog
 
 Node = dict[str, Any]
 

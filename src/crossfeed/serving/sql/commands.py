@@ -5,11 +5,11 @@ from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from crossfeed.config.sql_views import DropViews
-from crossfeed.serving.definitions.syntax import DefineView, parse_definition
 from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sql.definition_syntax import DefineView, parse_definition
 from crossfeed.serving.sql.lexer import Token, TokenKind, TokenStream, join_tokens, tokenize_sql
-from crossfeed.serving.subscriptions.syntax import Subscribe, parse_subscription
-from crossfeed.serving.wire.encoding import CopyFormat
+from crossfeed.serving.sql.subscription_syntax import Subscribe, parse_subscription
+from crossfeed.serving.wire.protocol import CopyFormat
 
 _QUERY_KEYWORDS = {
     "select",

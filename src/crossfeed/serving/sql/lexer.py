@@ -4,11 +4,11 @@ Access control does not depend on this module: PostgreSQL's or DuckDB's own pars
 """
 
 import re
-import string
 from collections.abc import Iterable, Iterator
 from enum import Enum
 from typing import NamedTuple
 
+from crossfeed.model.names import fold_case
 from crossfeed.serving.errors import SqlError, SqlState
 
 MAX_TOKEN_COUNT = 200_000
@@ -45,7 +45,6 @@ _TOKEN_PATTERN = re.compile(
 )
 _KINDS_BY_GROUP: dict[str | None, TokenKind] = {kind.value: kind for kind in TokenKind}
 _COMMENT_DELIMITER_PATTERN = re.compile(r"/\*|\*/")
-_LOWER_CASE_TABLE = str.maketrans(string.ascii_uppercase, string.ascii_lowercase)
 _ESCAPED_CHARACTERS = {"b": "\b", "f": "\f", "n": "\n", "r": "\r", "t": "\t"}
 
 
@@ -75,11 +74,6 @@ class Token(NamedTuple):
             tag_length = text.index("$", 1) + 1
             return text[tag_length:-tag_length]
         return re.sub(r"[\\'](.)", lambda match: _ESCAPED_CHARACTERS.get(match[1], match[1]), text[2:-1])
-
-
-def fold_case(name: str) -> str:
-    """Lower the ASCII letters of `name`, as DuckDB and PostgreSQL do to compare names."""
-    return name.lower() if name.isascii() else name.translate(_LOWER_CASE_TABLE)
 
 
 def split_statements(sql: str) -> list[list[Token]]:

@@ -10,8 +10,8 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from crossfeed.model.json_depth import DEPTH_MESSAGE, MAX_DEPTH, measure_depth
+from crossfeed.model.names import fold_case
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.sql.lexer import fold_case
 
 Node = dict[str, Any]
 Aliases = Mapping[str, Sequence[Node]]

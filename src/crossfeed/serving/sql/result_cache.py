@@ -5,9 +5,9 @@ import threading
 import time
 from collections.abc import Callable, Hashable
 
-from crossfeed.serving.administration.usage import Method, add_usage
 from crossfeed.serving.admission import LONG_QUERY_SECONDS, POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.sql.sized_cache import SizedCache
+from crossfeed.serving.usage import Method, add_usage
 from crossfeed.serving.wire.results import QueryResult
 
 _MAX_TOTAL_BYTES = 64 * 2**20

@@ -1,6 +1,6 @@
 """Applies the checks of `result_sizes` to the calls in a query of DuckDB's dialect."""
 
-from crossfeed.serving.planning import syntax
+from crossfeed.serving.sql import syntax
 from crossfeed.serving.sql.nesting import has_receiver
 from crossfeed.serving.sql.templates.result_sizes import build_checked_pattern
 

@@ -22,7 +22,7 @@ import pyarrow as pa
 from crossfeed.columnar.arrays import get_array, view_buffer
 from crossfeed.columnar.checksum import compute_checksum
 from crossfeed.model.errors import CacheCorruptionError, LocalDiskError, report_corruption
-from crossfeed.serving.store.shared_memory import allocate_shared, share_array
+from crossfeed.serving.shared_memory import allocate_shared, share_array
 from crossfeed.serving.store.sharing import UsageCounter, call_owner, republish
 from crossfeed.storage.encoding import deserialize_table, serialize_table
 

@@ -26,11 +26,11 @@ from crossfeed.columnar.arrays import get_array
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, LocalDiskError, TransientError
 from crossfeed.model.partitions import PartitionRange
+from crossfeed.serving.shared_memory import copy_to_shared
 from crossfeed.serving.store.buffers import Buffer, BufferFile, BufferGroup
 from crossfeed.serving.store.checkpoint_copies import CheckpointCopy
 from crossfeed.serving.store.delete_bitmaps import PAGE_SIZE, DeletedRows
 from crossfeed.serving.store.segments import ColumnChunk, ColumnSegment, WordChunk
-from crossfeed.serving.store.shared_memory import copy_to_shared
 from crossfeed.serving.store.stored_table import StoredTable, TableVersion
 from crossfeed.storage.encoding import deserialize_table, encode_header, read_header, serialize_table
 from crossfeed.storage.object_store import LocalObjectStore

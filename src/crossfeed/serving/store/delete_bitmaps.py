@@ -12,9 +12,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from crossfeed.columnar.arrays import Indexes, Mask
+from crossfeed.serving.shared_memory import allocate_shared, copy_to_shared
 from crossfeed.serving.store.dictionary import grow_array
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, BLOCKS_PER_SEGMENT, ColumnSegment
-from crossfeed.serving.store.shared_memory import allocate_shared, copy_to_shared
 
 PAGE_SIZE = BLOCK_ROW_COUNT // 8
 

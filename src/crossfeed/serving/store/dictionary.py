@@ -22,8 +22,8 @@ from crossfeed.columnar.arrays import (
     is_variable_width,
 )
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
+from crossfeed.serving.shared_memory import allocate_shared
 from crossfeed.serving.store.hash_table import HashTable, hash_keys
-from crossfeed.serving.store.shared_memory import allocate_shared
 from crossfeed.serving.store.words import NULL_WORD, Words
 
 _MIN_DIRECT_LENGTH, _MAX_DIRECT_ENTRIES_PER_ROW = 100, 4

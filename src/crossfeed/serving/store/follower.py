@@ -19,17 +19,16 @@ from crossfeed.cluster.runtime.compute_lock import ComputeLock
 from crossfeed.cluster.runtime.node import wait_for_event
 from crossfeed.cluster.transport.messages import ViewReport
 from crossfeed.model.errors import TransientError
+from crossfeed.model.names import fold_case
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
-from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.store.build_follower import BuildFollower
 from crossfeed.serving.store.build_reports import build_unserved_status, mark_stale
 from crossfeed.serving.store.checkpoint_copies import delete_copies
 from crossfeed.serving.store.checkpoints import get_checkpoint_name, remove_other_directories
-from crossfeed.serving.store.database import select_served_builds
 from crossfeed.serving.store.group_follower import GroupFollower
 from crossfeed.serving.store.version_bounds import NO_RANK, CommittedViews, get_committed_ranks
 from crossfeed.serving.store.view_state import SnapshotScope, ViewStates
-from crossfeed.serving.store.view_store import ViewStore
+from crossfeed.serving.store.view_store import ViewStore, select_served_builds
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.pipeline_guard import PipelineGuard

@@ -23,30 +23,15 @@ from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.concurrency import count_cores
 from crossfeed.model.exact.quotients import register_quotient_function
 from crossfeed.model.private_database import Optimizer, open_database, open_private_database
-from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_literal
-from crossfeed.serving.planning.syntax import VIEW_SCHEMA
-from crossfeed.serving.sql.functions import FunctionClasses, read_function_classes
+from crossfeed.serving.sql.syntax import VIEW_SCHEMA
+from crossfeed.serving.sql.system_catalog import CATALOG_SCHEMA, STATUS_SCHEMA
 
-CATALOG_SCHEMA = "postgres_catalog"
-STATUS_SCHEMA = "crossfeed"
 QUERY_NICENESS = 5
 """That of the pools, which one query can occupy. Their threads take the GIL, so with a higher value one that
 waits for a core would stall the process."""
 _SPILL_DIRECTORY_NAME = "spill"
 _MEMORY_LIMIT_PER_PROCESS = 2**30
-
-
-@dataclass(frozen=True)
-class SystemCatalog:
-    """The objects that catalog.sql defines.
-
-    Attributes:
-        status_columns: The columns of each table in `STATUS_SCHEMA`.
-    """
-
-    functions: FunctionClasses
-    status_columns: dict[str, tuple[Column, ...]]
 
 
 @dataclass(frozen=True)
@@ -116,22 +101,6 @@ def _create_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.Duc
     if not config.threads:  # DuckDB's default follows a cgroup's limit, but not the CPU affinity.
         instance.execute(f"SET threads = least(current_setting('threads'), {count_cores()})")
     return instance
-
-
-def read_system_catalog(instance: duckdb.DuckDBPyConnection) -> SystemCatalog:
-    """Describe `instance`, which has no view yet."""
-    rows = instance.execute("""
-        SELECT schema_name, table_name, list((column_name, data_type) ORDER BY column_index)
-        FROM duckdb_columns() WHERE database_name = 'memory' AND NOT internal GROUP BY ALL
-    """).fetchall()
-    return SystemCatalog(
-        read_function_classes(instance, CATALOG_SCHEMA),
-        {
-            name: tuple(Column(*column) for column in columns)
-            for schema, name, columns in rows
-            if schema == STATUS_SCHEMA
-        },
-    )
 
 
 def get_query_limits(

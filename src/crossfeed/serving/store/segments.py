@@ -20,6 +20,7 @@ import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, build_array
 from crossfeed.model.errors import LocalDiskError
+from crossfeed.serving.shared_memory import allocate_shared
 from crossfeed.serving.store.buffers import Buffer, BufferGroup
 from crossfeed.serving.store.hash_table import hash_keys
 from crossfeed.serving.store.packed_strings import find_null_rows, pack_strings, unpack_strings
@@ -33,7 +34,6 @@ from crossfeed.serving.store.packed_words import (
     unpack_words,
 )
 from crossfeed.serving.store.packed_words import BLOCK_ROW_COUNT as BLOCK_ROW_COUNT
-from crossfeed.serving.store.shared_memory import allocate_shared
 from crossfeed.serving.store.sharing import SharedObject, call_owner, mark_short_call, notify_owner, republish
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, Words, decode_words, encode_words
 

@@ -24,7 +24,7 @@ from typing import Any, ClassVar, NamedTuple, TypeVar
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.serving.store.shared_memory import (
+from crossfeed.serving.shared_memory import (
     MIN_SHARED_BYTES,
     MemoryRange,
     SharedMapping,

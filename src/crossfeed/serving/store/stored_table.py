@@ -13,11 +13,11 @@ from crossfeed.columnar.arrays import get_arrays
 from crossfeed.model.deltas import get_data_name, get_key_names
 from crossfeed.model.stored_view import StoredView
 from crossfeed.model.types import get_arrow_type
-from crossfeed.serving.maintained.registry import ResultRegistry
 from crossfeed.serving.store.buffers import BufferGroup, BufferPool
 from crossfeed.serving.store.dimension_table import DimensionTable, DimensionVersion
 from crossfeed.serving.store.fact_table import FactChanges, FactTable, FactVersion
 from crossfeed.serving.store.merge_policy import MAX_SEGMENT_BYTES
+from crossfeed.serving.store.result_registry import ResultRegistry
 from crossfeed.serving.store.segments import MAX_SEGMENT_ROW_COUNT
 from crossfeed.serving.store.sharing import SharedObject
 from crossfeed.serving.store.words import NULL_WORD, decode_words

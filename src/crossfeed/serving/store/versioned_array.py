@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from crossfeed.columnar.arrays import Indexes
-from crossfeed.serving.store.shared_memory import MemoryRange, allocate_shared
+from crossfeed.serving.shared_memory import MemoryRange, allocate_shared
 
 _MIN_RECYCLED_BYTES = 1 << 18
 _MAX_COPY_COUNT = 64  # A query node keeps the versions of 10 s.

@@ -1,6 +1,6 @@
 """What readers see of a node's views."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 from crossfeed.model.status import ViewStatus
@@ -20,6 +20,8 @@ class ViewState:
 
 
 ViewStates = Mapping[str, ViewState]
+SnapshotConfirmation = Callable[[ViewStates], ViewStates]
+"""Returns what a client may see of a new snapshot. It may block, and raise TransientError."""
 
 
 @dataclass(frozen=True)

@@ -7,8 +7,8 @@ from contextvars import ContextVar
 from pathlib import Path
 
 from crossfeed.model.errors import ConfigError
+from crossfeed.model.names import fold_case
 from crossfeed.model.status import ViewStatus
-from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.view_state import ViewState, ViewStates
@@ -83,3 +83,12 @@ class ViewStore:
             if changes := {name: state for name, state in changes.items() if state != self._views.get(name)}:
                 self._handle_changes(changes)
                 self._views = views
+
+
+def select_served_builds(view_names: Mapping[int, str]) -> dict[int, str]:
+    """Of names that differ only in case, which DuckDB cannot tell apart, keep that of the newest build.
+
+    A renamed view's old build stays in the catalog while the new one copies from it.
+    """
+    spellings = {fold_case(name): name for _, name in sorted(view_names.items())}
+    return {build: name for build, name in view_names.items() if spellings[fold_case(name)] == name}

@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import translate_query_errors
-from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.store.instance import create_spill_directory
 from crossfeed.serving.wire.chunks import CHUNK_BYTES, VECTOR_ROW_COUNT, read_chunk
 from crossfeed.storage.temporary_files import open_temporary_file

@@ -1,1 +1,1 @@
-"""The PostgreSQL wire protocol: connections, sessions and the encoding of values."""
+"""The PostgreSQL wire protocol: messages, types and the start of a connection."""

@@ -7,6 +7,7 @@ import struct
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
 from crossfeed.serving.wire.pg_types import ResultColumn
@@ -14,6 +15,15 @@ from crossfeed.serving.wire.pg_types import ResultColumn
 MAX_MESSAGE_BYTES = 16 * 2**20
 MAX_STARTUP_MESSAGE_BYTES = 10_000
 _BUFFER_BYTES = 64 * 2**10
+
+
+class CopyFormat(NamedTuple):
+    """The options of `COPY ... TO STDOUT`. `name` is `text`, `csv` or `binary`."""
+
+    name: str
+    delimiter: str
+    null: str
+    has_header: bool
 
 
 def decode_text(data: bytes) -> str:

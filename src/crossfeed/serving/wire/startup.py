@@ -12,8 +12,8 @@ from scramp import ScramException, ScramMechanism
 
 from crossfeed.config.gateway import GatewayConfig, UserConfig
 from crossfeed.model.errors import ConfigError
+from crossfeed.model.names import fold_case
 from crossfeed.serving.errors import FatalSqlError, SqlState
-from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.wire.protocol import (
     MAX_STARTUP_MESSAGE_BYTES,
     ClientSocket,

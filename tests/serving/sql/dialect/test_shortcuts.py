@@ -5,8 +5,8 @@ import dataclasses
 import pytest
 
 from crossfeed.serving.scan import joins
+from crossfeed.serving.sessions import compiler
 from crossfeed.serving.shortcuts import Shortcuts
-from crossfeed.serving.sql import compiler
 from crossfeed.serving.sql.postgres.analyzer import Analyzer
 from tests.serving.gateway import Gateway, load_view
 from tests.serving.sql.dialect.random_joins import generate_join_query

@@ -13,12 +13,12 @@ import pytest
 from crossfeed.model.private_database import Optimizer, open_database
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.errors import SqlError
-from crossfeed.serving.sql.analysis.catalog import Catalog, Volatility
 from crossfeed.serving.sql.postgres.server import PostgresServer
 from crossfeed.serving.sql.templates.fallback_runner import register_fallback, register_zone_offsets
 from crossfeed.serving.sql.templates.registry import TEMPLATES
 from crossfeed.serving.sql.templates.result_sizes import register_size_check
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call, SortItem
+from crossfeed.serving.sql.values.catalog import Catalog, Volatility
 from crossfeed.serving.sql.values.expression import Expression, get_cast_name
 from crossfeed.serving.sql.values.text_format import build_constant, format_text, parse_text
 from crossfeed.serving.wire.pg_types import INT4, TEXT

@@ -7,11 +7,11 @@ from typing import NamedTuple
 
 from crossfeed.serving.errors import limit_nesting
 from crossfeed.serving.sql.analysis import tree
-from crossfeed.serving.sql.analysis.catalog import Catalog
 from crossfeed.serving.sql.analysis.input_order import InputOrder, order_set_calls
 from crossfeed.serving.sql.analysis.node_text import RawNode, decode_name, parse_node_text
 from crossfeed.serving.sql.analysis.scalars import ScalarConverter
 from crossfeed.serving.sql.analysis.tree import ALIAS_PREFIX, Scalar
+from crossfeed.serving.sql.values.catalog import Catalog
 from crossfeed.serving.sql.values.expression import raise_unsupported
 from crossfeed.serving.wire.pg_types import PgType
 

@@ -5,10 +5,10 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Mapping
 
 from crossfeed.serving.sql.analysis import tree
-from crossfeed.serving.sql.analysis.catalog import Catalog, Volatility
 from crossfeed.serving.sql.analysis.datums import decode_datum, find_string_literal
 from crossfeed.serving.sql.analysis.node_text import RawNode, decode_name
 from crossfeed.serving.sql.analysis.tree import Operation, OperationKind, Scalar
+from crossfeed.serving.sql.values.catalog import Catalog, Volatility
 from crossfeed.serving.sql.values.expression import raise_unsupported
 from crossfeed.serving.wire.pg_types import ARRAY_TYPES, BOOL, INT4, JSONB, TEXT, PgType
 

@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 from crossfeed.serving.admission import check_cancellation
 from crossfeed.serving.sql.analysis import tree
-from crossfeed.serving.sql.analysis.catalog import Volatility
+from crossfeed.serving.sql.values.catalog import Volatility
 from crossfeed.serving.wire.pg_types import BOOL
 
 PartT = TypeVar("PartT")

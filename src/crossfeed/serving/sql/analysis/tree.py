@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Literal, NamedTuple
 
-from crossfeed.serving.sql.analysis.catalog import Function, Operator
+from crossfeed.serving.sql.values.catalog import Function, Operator
 from crossfeed.serving.wire.pg_types import PgType
 
 ALIAS_PREFIX = "crossfeed_"

@@ -4,8 +4,8 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from crossfeed.model.schema import Column
-from crossfeed.serving.sql.analysis.catalog import RunQuery
 from crossfeed.serving.sql.values import time_zones
+from crossfeed.serving.sql.values.catalog import RunQuery
 
 
 class Table(NamedTuple):

@@ -8,9 +8,9 @@ from collections.abc import Sequence
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.analysis import tree
-from crossfeed.serving.sql.analysis.catalog import Catalog, Volatility
 from crossfeed.serving.sql.emitter.context import TranslationContext
 from crossfeed.serving.sql.values.calls import Call
+from crossfeed.serving.sql.values.catalog import Catalog, Volatility
 from crossfeed.serving.sql.values.clock_words import (
     COMPUTED_WORD_MESSAGE,
     POSSIBLE_CLOCK_WORD,

@@ -4,7 +4,6 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 
 from crossfeed.serving.sql.analysis import tree
-from crossfeed.serving.sql.analysis.catalog import Volatility
 from crossfeed.serving.sql.analysis.traversal import split_conjunction
 from crossfeed.serving.sql.emitter import operations
 from crossfeed.serving.sql.emitter.frames import WindowInput, is_calendar_offset
@@ -23,6 +22,7 @@ from crossfeed.serving.sql.emitter.rows import (
 from crossfeed.serving.sql.emitter.scalars import ScalarEmitter
 from crossfeed.serving.sql.templates.arrays import SERIES_SIGNATURES
 from crossfeed.serving.sql.values.calls import DuckDbAggregate, SortItem
+from crossfeed.serving.sql.values.catalog import Volatility
 from crossfeed.serving.sql.values.comparison import (
     build_equality_key,
     convert_to_text_numeric,

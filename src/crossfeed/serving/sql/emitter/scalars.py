@@ -11,9 +11,8 @@ from typing import cast
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.admission import check_cancellation
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.scan.requests import Operator as KernelOperator
+from crossfeed.serving.scan_requests import Operator as KernelOperator
 from crossfeed.serving.sql.analysis import tree
-from crossfeed.serving.sql.analysis.catalog import Catalog, Function, Operator, Volatility
 from crossfeed.serving.sql.analysis.tree import OperationKind
 from crossfeed.serving.sql.emitter import frames, operations, short_circuits
 from crossfeed.serving.sql.emitter.columns import read_column
@@ -25,6 +24,7 @@ from crossfeed.serving.sql.templates.registry import translate_call, translate_t
 from crossfeed.serving.sql.templates.zoned_calls import has_instants
 from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call, SortItem
+from crossfeed.serving.sql.values.catalog import Catalog, Function, Operator, Volatility
 from crossfeed.serving.sql.values.clock_words import contains_time
 from crossfeed.serving.sql.values.comparison import (
     build_equality_key,

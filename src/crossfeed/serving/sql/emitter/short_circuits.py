@@ -3,10 +3,10 @@
 from collections.abc import Iterator, Sequence
 
 from crossfeed.serving.sql.analysis import tree
-from crossfeed.serving.sql.analysis.catalog import Volatility
 from crossfeed.serving.sql.analysis.tree import OperationKind
 from crossfeed.serving.sql.emitter.operations import build_case, build_connective
 from crossfeed.serving.sql.values import nodes
+from crossfeed.serving.sql.values.catalog import Volatility
 from crossfeed.serving.sql.values.expression import Expression
 from crossfeed.serving.sql.values.text_format import build_constant
 from crossfeed.serving.wire.pg_types import BOOL

@@ -23,13 +23,13 @@ from psycopg.pq.abc import PGresult
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, AdmissionQueue, Cancellation
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.sql.analysis.catalog import Catalog
 from crossfeed.serving.sql.analysis.node_text import find_table_oids
 from crossfeed.serving.sql.commands import build_read_only_error
 from crossfeed.serving.sql.postgres.connection import Connection, ConnectionLostError
 from crossfeed.serving.sql.postgres.relations import Definition, Relation, build_definitions
 from crossfeed.serving.sql.postgres.server import SHARED_BUFFER_BYTES, PostgresServer, translate_server_errors
 from crossfeed.serving.sql.sized_cache import SizedCache
+from crossfeed.serving.sql.values.catalog import Catalog
 from crossfeed.serving.wire.pg_types import PgType, ResultColumn
 from crossfeed.serving.wire.startup import DEFAULT_USER_NAME
 

@@ -11,13 +11,13 @@ from typing import Any
 
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.errors import SqlError, SqlState, limit_nesting
-from crossfeed.serving.sql.analysis.catalog import RunQuery
 from crossfeed.serving.sql.analysis.datums import find_string_literal
 from crossfeed.serving.sql.analysis.node_text import RawNode, parse_node_text, remove_locations
 from crossfeed.serving.sql.commands import Parameters
 from crossfeed.serving.sql.lexer import Token, TokenKind, join_tokens, tokenize_sql
 from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.merged_literals import find_merged_literals
+from crossfeed.serving.sql.values.catalog import RunQuery
 from crossfeed.serving.sql.values.clock_words import (
     CLOCK_WORD,
     COMPUTED_WORD_MESSAGE,

@@ -13,10 +13,10 @@ import psycopg
 from psycopg.pq import ConnStatus, DiagnosticField, ExecStatus, TransactionStatus
 from psycopg.pq.abc import PGresult
 
+from crossfeed.model.names import fold_case
 from crossfeed.model.types import quote_identifier, quote_literal
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.commands import Parameters
-from crossfeed.serving.sql.lexer import fold_case
 
 _MAX_NOTICE_COUNT = 10_000
 _GATEWAY_SETTING_NAMES = {"crossfeed.backend_pid", "crossfeed.dialect", "crossfeed.system_rows"}

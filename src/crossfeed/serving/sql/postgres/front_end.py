@@ -13,7 +13,6 @@ import pyarrow as pa
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.sql.analysis.catalog import Catalog
 from crossfeed.serving.sql.analysis.node_text import are_trees_equal
 from crossfeed.serving.sql.commands import Parameters, Query
 from crossfeed.serving.sql.lexer import tokenize_sql
@@ -30,6 +29,7 @@ from crossfeed.serving.sql.postgres.connection import list_rows
 from crossfeed.serving.sql.postgres.documents import guard_documents
 from crossfeed.serving.sql.postgres.relations import Relation
 from crossfeed.serving.sql.settings import SessionSettings
+from crossfeed.serving.sql.values.catalog import Catalog
 from crossfeed.serving.sql.values.clock_words import accepts_clock_words
 from crossfeed.serving.sql.values.expression import get_cast_name
 from crossfeed.serving.wire.chunks import CHUNK_BYTES, RowFormat, expand_format_flags

@@ -5,10 +5,10 @@ from collections.abc import Iterator
 from typing import Any
 
 from crossfeed.serving.errors import limit_nesting
-from crossfeed.serving.sql.analysis.catalog import Catalog, Function, Volatility
 from crossfeed.serving.sql.analysis.node_text import RawNode
 from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.clock import is_time_input, list_nodes
+from crossfeed.serving.sql.values.catalog import Catalog, Function, Volatility
 from crossfeed.serving.wire.pg_types import TIMESTAMPTZ
 
 _ZONED_TYPE_NAME = re.compile(r"_?(timestamptz|timetz|tstz(multi)?range|record)")

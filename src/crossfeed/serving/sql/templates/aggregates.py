@@ -6,7 +6,7 @@ import math
 from dataclasses import replace
 from decimal import Decimal
 
-from crossfeed.serving.scan.ranks import has_exact_rank
+from crossfeed.serving.scan_requests import has_exact_rank
 from crossfeed.serving.sql.templates.integers import INTEGER_TYPES
 from crossfeed.serving.sql.templates.intervals import PART_PATTERNS, scale_interval
 from crossfeed.serving.sql.templates.numerics import (

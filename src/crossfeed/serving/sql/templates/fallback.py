@@ -12,10 +12,10 @@ from typing import NamedTuple
 import msgspec
 
 from crossfeed.model.types import quote_identifier, quote_literal
-from crossfeed.serving.sql.analysis.catalog import EnumType, Function, Volatility
 from crossfeed.serving.sql.templates.fallback_runner import FALLBACK_FUNCTION, MAX_ROW_COUNT, FallbackRequest
 from crossfeed.serving.sql.templates.table import build_error, format_sql
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call
+from crossfeed.serving.sql.values.catalog import EnumType, Function, Volatility
 from crossfeed.serving.sql.values.clock_words import (
     COMPUTED_WORD_MESSAGE,
     POSSIBLE_CLOCK_WORD,

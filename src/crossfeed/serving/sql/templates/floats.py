@@ -3,7 +3,7 @@
 import itertools
 
 from crossfeed.serving.errors import SqlState
-from crossfeed.serving.scan.requests import Operator
+from crossfeed.serving.scan_requests import Operator
 from crossfeed.serving.sql.templates.table import TemplateTable, build_error, format_sql
 from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.calls import Call

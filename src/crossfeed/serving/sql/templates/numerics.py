@@ -13,7 +13,7 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from crossfeed.model.exact.quotients import PART_DIGIT_COUNT, QUOTIENT_FUNCTION, SCALE_PLACE
-from crossfeed.serving.scan.requests import Operator
+from crossfeed.serving.scan_requests import Operator
 from crossfeed.serving.sql.templates.floats import DIVISION_BY_ZERO, OUT_OF_RANGE
 from crossfeed.serving.sql.templates.table import TemplateTable, format_sql, get_constant
 from crossfeed.serving.sql.values import nodes

@@ -3,9 +3,9 @@
 import re
 from dataclasses import replace
 
-from crossfeed.serving.sql.analysis.catalog import Volatility
 from crossfeed.serving.sql.templates.table import format_sql
 from crossfeed.serving.sql.values.calls import Call
+from crossfeed.serving.sql.values.catalog import Volatility
 from crossfeed.serving.sql.values.expression import Expression
 from crossfeed.serving.sql.values.time_zones import get_instant_pattern, get_local_time_pattern
 from crossfeed.serving.wire.pg_types import DATE, TIMESTAMP, TIMESTAMPTZ, PgType

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from crossfeed.serving.sql.analysis.catalog import Function
+from crossfeed.serving.sql.values.catalog import Function
 from crossfeed.serving.sql.values.comparison import build_sort_key
 from crossfeed.serving.sql.values.expression import Expression
 from crossfeed.serving.wire.pg_types import PgType

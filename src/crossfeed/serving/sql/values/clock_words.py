@@ -4,8 +4,8 @@ import re
 from collections.abc import Sequence
 
 from crossfeed.model.types import quote_literal
-from crossfeed.serving.sql.analysis.catalog import CompositeType
 from crossfeed.serving.sql.values.calls import Call
+from crossfeed.serving.sql.values.catalog import CompositeType
 from crossfeed.serving.wire.pg_types import PgType
 
 CLOCK_WORDS = "now|today|tomorrow|yesterday"

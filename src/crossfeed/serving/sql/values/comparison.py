@@ -3,8 +3,8 @@
 from collections.abc import Callable, Sequence
 
 from crossfeed.model.types import quote_literal
-from crossfeed.serving.sql.analysis.catalog import EnumType
 from crossfeed.serving.sql.values import nodes
+from crossfeed.serving.sql.values.catalog import EnumType
 from crossfeed.serving.sql.values.expression import (
     MAX_PRECISION,
     NATIVE_TYPES,

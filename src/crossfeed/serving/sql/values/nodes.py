@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from crossfeed.model.plan import InputColumn
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.scan.requests import Call, Operator, Value
+from crossfeed.serving.scan_requests import Call, Operator, Value
 
 # A template may repeat an argument, so the text can grow exponentially with the depth.
 _MAX_EXPRESSION_LENGTH = 2**24

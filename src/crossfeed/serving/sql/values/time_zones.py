@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.model.types import quote_literal
-from crossfeed.serving.sql.analysis.catalog import RunQuery
+from crossfeed.serving.sql.values.catalog import RunQuery
 
 OFFSET_FUNCTION = "crossfeed_zone_offset"
 """Takes a zone, whether the time is local, and the time's microseconds. Returns microseconds east of UTC."""

@@ -15,7 +15,6 @@ from crossfeed.model.types import SourceType, quote_identifier, quote_literal
 from crossfeed.planner.source_types.numerics import NUMERIC as NUMERIC_SOURCE_TYPE
 from crossfeed.planner.source_types.padding import PADDED_CHAR
 from crossfeed.serving.sql.analysis import tree
-from crossfeed.serving.sql.analysis.catalog import EnumType, Function, Volatility
 from crossfeed.serving.sql.analysis.traversal import walk_tree
 from crossfeed.serving.sql.emitter.context import Table
 from crossfeed.serving.sql.emitter.queries import QueryEmitter
@@ -25,6 +24,7 @@ from crossfeed.serving.sql.templates.dates import INFINITY_ERROR
 from crossfeed.serving.sql.templates.fallback import reads_session
 from crossfeed.serving.sql.templates.intervals import parse_interval
 from crossfeed.serving.sql.values.calls import Call
+from crossfeed.serving.sql.values.catalog import EnumType, Function, Volatility
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, Expression, raise_unsupported
 from crossfeed.serving.wire.pg_types import NUMERIC, PgType
 

@@ -1,0 +1,1 @@
+"""Encodes result rows in PostgreSQL's text and binary formats."""

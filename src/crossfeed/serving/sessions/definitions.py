@@ -1,0 +1,183 @@
+"""One session's CREATE and DROP statements, and its use of saved queries."""
+
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import replace
+from typing import Any, TypeVar
+
+import msgspec
+
+from crossfeed.cluster.transport.messages import ChangeViews
+from crossfeed.config.sql_views import CreateView, DropViews, SqlView, SqlViews, ViewStatement
+from crossfeed.serving.admission import Cancellation
+from crossfeed.serving.context import ReaderContext
+from crossfeed.serving.definitions.saved_queries import expand_saved_queries, find_name, mentions_saved_query
+from crossfeed.serving.definitions.service import ReadBuildError, RefreshDefinitions
+from crossfeed.serving.definitions.table_names import list_table_names
+from crossfeed.serving.errors import SqlError, SqlState, limit_nesting
+from crossfeed.serving.sql.commands import Query
+from crossfeed.serving.sql.definition_syntax import DefineView
+from crossfeed.serving.sql.lexer import Token, join_tokens
+from crossfeed.serving.sql.settings import SessionSettings
+from crossfeed.serving.sql.syntax import VIEW_SCHEMA
+from crossfeed.serving.sql.system_catalog import STATUS_SCHEMA
+from crossfeed.serving.wire.pg_types import ResultColumn
+from crossfeed.serving.wire.startup import Login
+
+_POLL_INTERVAL, _ERROR_CHECK_INTERVAL = 0.02, 1.0
+_MAX_ERROR_CHECK_COUNT = 10  # A restart of a worker or of capture is an error too, but a short one.
+_CATALOG_SCHEMAS = (STATUS_SCHEMA, "pg_catalog", "information_schema")
+
+ResultT = TypeVar("ResultT")
+
+
+class SessionDefinitions:
+    def __init__(
+        self, context: ReaderContext, login: Login, settings: SessionSettings, cancellation: Cancellation
+    ) -> None:
+        self._context = context
+        self._login = login
+        self._settings = settings
+        self._cancellation = cancellation
+
+    def run_expanded(self, query: Query, handle_query: Callable[[Query], ResultT]) -> ResultT:
+        """Call `handle_query` with the saved queries expanded, as they are stored now.
+
+        Another gateway may have changed them, so this one asks before it uses one or reports a missing table.
+        """
+        self._context.database.get_latest_views()  # Waits for the updates that other readers may have.
+        names = self._context.definitions.saved_names
+        if names and mentions_saved_query(query.tokens, names):
+            self._refresh_definitions()
+            return handle_query(self._expand_query(query))
+        try:
+            return handle_query(query)
+        except SqlError as error:
+            if error.state != SqlState.UNDEFINED_TABLE or not self._refresh_definitions():
+                raise
+        return handle_query(self._expand_query(query))
+
+    def execute_statement(
+        self, command: DefineView | DropViews, describe_query: Callable[[Query], list[ResultColumn]]
+    ) -> str:
+        """Return the command's tag, once this gateway serves the result."""
+        if not self._login.can_define_views:
+            hint = "it needs a user with can_define_views = true"
+            raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to define views", hint)
+        self._ask_writer(RefreshDefinitions())
+        statement: ViewStatement
+        if isinstance(command, DefineView):
+            view = self._build_view(command, describe_query)
+            statement = CreateView(command.name, view, command.replaces, command.skips_existing)
+        else:
+            statement = command
+        old_views = self._context.definitions.sql_views
+        outcome = self._ask_writer(ChangeViews(statement))
+        if outcome.error:
+            raise SqlError(*outcome.error)
+        if isinstance(command, DropViews):
+            self._wait_for_removal(old_views)
+        elif outcome.build is not None:
+            self._wait_for_build(command.name, outcome.build)
+        verb = "CREATE" if isinstance(command, DefineView) else "DROP"
+        return f"{verb} {'MATERIALIZED VIEW' if command.is_materialized else 'VIEW'}"
+
+    def _ask_writer(self, request: Any) -> Any:
+        return self._context.wait_for_writer(self._cancellation, request)
+
+    def _refresh_definitions(self) -> bool:
+        """Return whether they have changed."""
+        previous = self._context.definitions
+        if self._context.confirm_version or not previous.file_names:
+            self._ask_writer(RefreshDefinitions())
+        return self._context.definitions is not previous
+
+    def _expand_query(self, query: Query) -> Query:
+        views, dialect = self._context.definitions.sql_views, self._settings.dialect
+        with limit_nesting():
+            tokens = expand_saved_queries(query.tokens, views, self._login, dialect)
+        return query if tokens is query.tokens else replace(query, tokens=tokens)
+
+    def _build_view(
+        self, command: DefineView, describe_query: Callable[[Query], list[ResultColumn]]
+    ) -> SqlView:
+        definitions, dialect, tokens = self._context.definitions, self._settings.dialect, command.tokens
+        known_names = [*definitions.sql_views, *definitions.file_names]
+        view_names, reads_source, end = set(), False, 0
+        stored_tokens: list[Token] = []
+        for table in list_table_names(tokens, dialect == "duckdb"):
+            if table.view_name is None:
+                reads_source |= table.path[0] not in _CATALOG_SCHEMAS
+            elif (name := find_name(table.view_name, known_names, dialect)) or table.path[-1][:3] != "pg_":
+                view_names.add(name or table.view_name)
+            # View SQL knows no database, and in DuckDB's dialect it takes the schema for a source.
+            omits_schema = table.path[:-1] == (VIEW_SCHEMA,) and dialect == "duckdb" and not table.is_shadowed
+            start = table.end - (1 if omits_schema else 2 * len(table.path) - 1)
+            if start > table.start:
+                stored_tokens += [*tokens[end : table.start], tokens[start]._replace(follows_space=True)]
+                end = start + 1
+        sql = join_tokens(stored_tokens + tokens[end:])
+        view = SqlView(
+            sql,
+            "duckdb" if dialect == "duckdb" else "postgres",
+            command.is_materialized,
+            self._login.user_name,
+            tuple(sorted(view_names)),
+            reads_source,
+        )
+        if command.is_materialized or _needs_source(view, definitions.sql_views):
+            return view
+        columns = describe_query(Query(tokens))
+        if len({column.name for column in columns}) < len(columns):
+            raise SqlError("42701", f'two columns of view "{command.name}" have the same name')
+        return msgspec.structs.replace(
+            view, columns=tuple((column.name, _get_duckdb_type(column)) for column in columns)
+        )
+
+    def _wait_for_build(self, name: str, build: int) -> None:
+        error_count, check_at = 0, time.monotonic() + _ERROR_CHECK_INTERVAL
+        while True:
+            state = self._context.database.get_latest_views().get(name)
+            snapshot_id = state.status.snapshot_id if state and state.is_published else None
+            if snapshot_id and snapshot_id.build >= build:
+                return
+            definitions = self._context.definitions
+            if name not in definitions.sql_views and name not in definitions.file_names:
+                raise SqlError(SqlState.UNDEFINED_TABLE, f'view "{name}" was dropped during its backfill')
+            if time.monotonic() > check_at:
+                cause, check_at = None, time.monotonic() + _ERROR_CHECK_INTERVAL
+                with suppress(SqlError):
+                    cause = self._ask_writer(ReadBuildError(build))
+                if (error_count := error_count + 1 if cause else 0) >= _MAX_ERROR_CHECK_COUNT:
+                    raise SqlError(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        f'view "{name}" cannot be published: {cause}',
+                        "It stays defined, and is published once the cause is gone.",
+                    )
+            self._sleep()
+
+    def _wait_for_removal(self, old_views: SqlViews) -> None:
+        def list_dropped_names() -> set[str]:
+            return old_views.keys() - self._context.definitions.sql_views.keys()
+
+        while not list_dropped_names().isdisjoint(self._context.database.get_latest_views()):
+            self._sleep()
+
+    def _sleep(self) -> None:
+        with self._cancellation.allow_interrupt(lambda: None):
+            time.sleep(_POLL_INTERVAL)
+
+
+def _needs_source(view: SqlView, views: SqlViews) -> bool:
+    saved = (views[name] for name in view.view_names if name in views and not views[name].is_materialized)
+    return view.reads_source or any(not item.columns for item in saved)
+
+
+def _get_duckdb_type(column: ResultColumn) -> str:
+    _, pg_type, modifier = column
+    if pg_type.name == "numeric" and modifier >= 0:
+        precision, scale = divmod(modifier - 4, 2**16)
+        if scale <= precision <= 38:
+            return f"DECIMAL({precision},{scale})"
+    return pg_type.duckdb_type or "VARCHAR"
