@@ -90,6 +90,17 @@ def test_delay_is_not_shorter_than_requested_and_close_does_not_overtake_data(pr
     assert time.monotonic() - start_time >= 0.5
 
 
+def test_bandwidth_delays_the_bytes_that_follow(proxy, sockets):
+    client, server = sockets
+    proxy.set_bandwidth(2)
+    start_time = time.monotonic()
+    server.sendall(b"1")
+    assert client.recv(1) == b"1"
+    send_and_half_close(server, b"2")
+    assert client.recv(1) == b"2"
+    assert time.monotonic() - start_time >= 0.5
+
+
 def test_changing_delay_and_blackhole_never_reorders_bytes(proxy, sockets):
     client, server = sockets
     generator = random.Random(3)

@@ -54,6 +54,12 @@ def run_fault_test(
         int, typer.Option(min=0, help="Shards of a view, with two query nodes each.")
     ] = 0,
     export: Annotated[bool, typer.Option(help="Also export the view to Delta Lake, and check that.")] = False,
+    subscribers: Annotated[
+        bool, typer.Option(help="Add subscribers that change gateways, one of them with a row filter.")
+    ] = False,
+    define_views: Annotated[
+        bool, typer.Option(help="Add a client that creates, edits and drops views in SQL.")
+    ] = False,
     one_minio_node: Annotated[
         bool, typer.Option(help="Also in runs with partitions. Four nodes take about a core more.")
     ] = False,
@@ -120,6 +126,8 @@ def run_fault_test(
                 worker_count=workers,
                 query_shard_count=query_shards,
                 has_export=export,
+                has_subscribers=subscribers,
+                defines_views=define_views,
                 has_one_minio_node=one_minio_node,
                 source_host=parse_address(sources) if sources else None,
                 access=access.value,

@@ -101,6 +101,10 @@ class Proxy:
             raise ValueError(f"seconds must be at least 0, not {seconds}")
         self._call_relay("set_delay", seconds, log_only)
 
+    def set_bandwidth(self, bytes_per_second: float) -> None:
+        """Limit what the server sends on each connection that carries no log. 0 is no limit."""
+        self._call_relay("set_bandwidth", bytes_per_second)
+
     def cut(self, mode: Literal["reset", "blackhole"] = "reset") -> None:
         """Make the server unreachable until `restore`.
 

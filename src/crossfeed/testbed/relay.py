@@ -24,6 +24,7 @@ from crossfeed.testbed.log_traffic import LogTrafficDetector
 
 _MAX_QUEUED_BYTES = 64 << 20
 _QUEUE_ENTRY_OVERHEAD_BYTES = 128
+_MAX_THROTTLED_PAUSE_SECONDS = 2.0  # A client takes a longer silence for an outage.
 # PostgreSQL's reply to START_REPLICATION. A server whose log is late still sends it at once.
 _COPY_BOTH_RESPONSE = b"W\0\0\0\x07\0\0\0"
 
@@ -41,6 +42,7 @@ class _Relay:
         self.limiter = Limiter(protocol)
         self.delay_seconds = 0.0
         self.log_only = False
+        self.bytes_per_second = 0.0
         self.cut_mode: str | None = None
         self.bytes_to_server = 0
         self.bytes_from_server = 0
@@ -59,6 +61,10 @@ class _Relay:
 
     def set_delay(self, seconds: float, log_only: bool) -> None:
         self.delay_seconds, self.log_only = seconds, log_only
+        self._update_endpoints()
+
+    def set_bandwidth(self, bytes_per_second: float) -> None:
+        self.bytes_per_second = bytes_per_second
         self._update_endpoints()
 
     def set_cut_mode(self, mode: str | None) -> None:
@@ -85,6 +91,7 @@ class _Endpoint(asyncio.Protocol):
         self._queue: deque[tuple[float, bytes | _StreamEnd]] = deque()
         self._queued_bytes = 0
         self._has_received_end = False
+        self._throttled_until = 0.0
         self._timer: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -143,14 +150,18 @@ class _Endpoint(asyncio.Protocol):
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
-        delay_seconds = self._get_delay()
+        delay_seconds, bytes_per_second = self._get_delay(), self._get_bandwidth()
         while self._queue and self._can_forward():
             arrival_time, item = self._queue[0]
-            if delay_seconds and (remaining_seconds := arrival_time + delay_seconds - time.monotonic()) > 0:
+            due_time = max(arrival_time + delay_seconds, self._throttled_until if bytes_per_second else 0)
+            if (remaining_seconds := due_time - time.monotonic()) > 0:
                 self._timer = asyncio.get_running_loop().call_later(remaining_seconds, self.forward_queue)
                 break
             self._queue.popleft()
             self._forward_item(item)
+            if bytes_per_second and isinstance(item, bytes):
+                pause_seconds = min(len(item) / bytes_per_second, _MAX_THROTTLED_PAUSE_SECONDS)
+                self._throttled_until = time.monotonic() + pause_seconds
         if self.transport is not None and not self._has_received_end:
             if self._can_forward() and self._queued_bytes < _MAX_QUEUED_BYTES:
                 self.transport.resume_reading()
@@ -184,6 +195,9 @@ class _Endpoint(asyncio.Protocol):
     def _get_delay(self) -> float:
         raise NotImplementedError
 
+    def _get_bandwidth(self) -> float:
+        return 0
+
     def _count_bytes(self, byte_count: int) -> None:
         raise NotImplementedError
 
@@ -206,6 +220,9 @@ class _ServerEndpoint(_Endpoint):
             return self.relay.delay_seconds
         # A change stream is pulled. The full delay on each reply would limit it to one batch per delay.
         return max(self.relay.delay_seconds - self.detector.log_age_seconds, 0) if self.detector.is_log else 0
+
+    def _get_bandwidth(self) -> float:
+        return 0 if self.detector.is_log else self.relay.bytes_per_second
 
     def _count_bytes(self, byte_count: int) -> None:
         self.relay.bytes_from_server += byte_count

@@ -4,11 +4,24 @@ import numpy as np
 import pytest
 
 from crossfeed.model.errors import ConfigError
+from crossfeed.testbed.checks.definitions import check_definitions
 from crossfeed.testbed.checks.freshness import check_delays, check_reported_lags, check_statuses, measure_lags
 from crossfeed.testbed.checks.reads import check_final_reads, check_monotonic_reads, check_versions
+from crossfeed.testbed.checks.subscriptions import check_subscriptions
 from crossfeed.testbed.faults.matrix import FaultSpec
+from crossfeed.testbed.oracle import BaseOracle
 from crossfeed.testbed.record import Commits
-from crossfeed.testbed.runner.history import FAILOVER_CLIENT, FINAL_CLIENT, Contents, Fault, PositionRow, Read
+from crossfeed.testbed.runner.history import (
+    FAILOVER_CLIENT,
+    FINAL_CLIENT,
+    Contents,
+    Definition,
+    Fault,
+    PositionRow,
+    Read,
+    SubscribedVersion,
+    Subscription,
+)
 
 WARNING = 'source "erp" is 50 seconds behind'
 
@@ -154,3 +167,51 @@ def test_delay_without_an_effect_fails_the_run(seen_at, expected_count):
 def test_view_must_be_stale_within_15_seconds_of_a_silent_source():
     reads = [build_read((16, 17), 1, status="lagging", contents=Contents("freight", 1, 0, "0", [WARNING]))]
     assert count_violations(check_statuses(reads, [Fault("blackhole", 0, 60, unreachable_source="erp")])) == 1
+
+
+class CountingOracle(BaseOracle):
+    """The view has as many rows as its position, which ends at 3."""
+
+    commits, compute_answers = {}, None
+
+    def get_last_positions(self):
+        return {("erp", 0): 3}
+
+    def compute_checksum(self, view_name, positions):
+        return positions["erp", 0], "0"
+
+
+@pytest.mark.parametrize(
+    ("versions", "fields", "expected_text"),
+    [
+        ([(2, 2, "0"), (3, 3, "0"), (4, 3, "0")], {}, None),
+        ([(3, 3, "1")], {}, "differs from the join"),
+        ([(1, 1, "0"), (3, 3, "0")], {}, "version 1 goes back"),
+        ([(3, 3, "0"), (3, 3, "0")], {}, "version 3 goes back or repeats"),
+        ([(3, 3, "0", False)], {}, "adds a removed row"),
+        ([(2, 2, "0")], {}, "has not received the last commit"),
+        ([(3, 3, "0")], {"is_refused": True}, "cannot be resumed"),
+    ],
+)
+def test_subscriber_must_receive_exact_versions_in_order(versions, fields, expected_text):
+    subscription = Subscription(
+        "freight", "freight", 0, 0, 2, [SubscribedVersion(*item) for item in versions], **fields
+    )
+    reads = [build_read((0, 1), position) for position in (1, 2, 3)]
+    violations, _ = check_subscriptions([subscription], reads, CountingOracle())
+    assert [expected_text in item.message for item in violations] == [True] * bool(expected_text)
+
+
+@pytest.mark.parametrize(
+    ("statement", "fields", "expected_count"),
+    [
+        ("DROP", {"completed_at": 1, "absent_gateway_indexes": [0, 1]}, 0),
+        ("DROP", {"completed_at": 1, "serving_gateway_indexes": [1]}, 1),
+        ("CREATE", {"completed_at": 1, "absent_gateway_indexes": [1]}, 1),
+        ("CREATE", {}, 1),
+    ],
+)
+def test_statement_must_succeed_and_affect_every_gateway(statement, fields, expected_count):
+    first = Definition("view", "CREATE", 0, 1, serving_gateway_indexes=[0, 1])
+    violations = check_definitions([first, Definition("view", statement, 0, **fields)], ended_at=200)
+    assert count_violations(violations) == expected_count

@@ -5,6 +5,7 @@ import signal
 import sys
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from crossfeed.model.addresses import Address
@@ -14,7 +15,7 @@ from crossfeed.testbed.faults.matrix import FaultSpec
 from crossfeed.testbed.faults.network import find_missing_prerequisite
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
-from crossfeed.testbed.runner.history import MAX_LAG_SECONDS
+from crossfeed.testbed.runner.history import MAX_LAG_SECONDS, History
 from crossfeed.testbed.runner.scenario import EXTRA_VIEWS
 from crossfeed.testbed.servers.process import GuardedProcess
 from tests.waiting import wait_until
@@ -64,6 +65,15 @@ def test_layered_group_keeps_common_positions_through_query_nodes(tmp_path):
     faults = ["kill:coordinator", "empty-disk:worker:0", "kill:query:2", "kill:capture-tms:2"]
     options = {"group_name": "freight", "extra_views": EXTRA_VIEWS, "query_shard_count": 2}
     assert_correct(check_faults(tmp_path, faults, **options), len(faults))
+
+
+def test_subscribers_and_defined_views_are_exact_after_a_fault_in_the_backfill(tmp_path):
+    options = {"phase": "backfill", "group_name": "freight", "has_subscribers": True, "defines_views": True}
+    assert_correct(check_faults(tmp_path, ["kill:coordinator:1"], FreightSize(orders=50_000), **options), 1)
+    history = msgspec.json.decode((tmp_path / "logs/history.json").read_bytes(), type=History)
+    assert not any(read.rows for read in history.reads if read.completed_at < history.faults[0].started_at)
+    assert history.definition_reads
+    assert len({item.expected_view_name for item in history.subscriptions if item.versions}) == 3
 
 
 def test_partitions_change_no_answer(tmp_path):

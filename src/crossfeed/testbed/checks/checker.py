@@ -31,6 +31,14 @@ Every scenario has these checks:
 | `query_limits` | No source's proxy refuses a request or a connection. |
 | `no_reload` | No generation rises, and no recovery reads more than a few seconds of a log again. |
 
+With subscribers, and with a client that defines views:
+
+| Promise | Check |
+|---|---|
+| `subscriptions` | The received changes add up to each version, in order, through every resumption. |
+| `definitions` | Once a statement has returned, every gateway has its view, or lacks a dropped one. |
+
+The samples of defined views get `exact_contents`, `one_version`, `monotonic_reads` and `true_lag`.
 An exported table gets the first five checks too, with a limit of 60 s for its lag.
 
 A failed read violates nothing by itself: it may cost time, which `freshness` limits.
@@ -42,6 +50,7 @@ import msgspec
 from msgspec.structs import replace
 
 from crossfeed.testbed.checks.answers import check_answers, check_waits, select_answers
+from crossfeed.testbed.checks.definitions import check_definitions
 from crossfeed.testbed.checks.egress import check_egress
 from crossfeed.testbed.checks.freshness import (
     FaultLag,
@@ -59,6 +68,7 @@ from crossfeed.testbed.checks.reads import (
     check_versions,
     collect_samples,
 )
+from crossfeed.testbed.checks.subscriptions import check_subscriptions
 from crossfeed.testbed.checks.wal_retention import check_log_release, compute_retained_seconds
 from crossfeed.testbed.oracle import BaseOracle
 from crossfeed.testbed.progress import format_table
@@ -122,18 +132,25 @@ def check_history(scenario: Scenario, history: History, oracle: BaseOracle) -> C
         *(answer.read for answer in history.answers if checks_clients),
         *(wait.read for wait in history.waits),
     ]
-    result = _check_reads(reads, history.faults, oracle)
+    result = _check_reads([*reads, *history.definition_reads], history.faults, oracle)
     export_faults = [replace(fault, max_lag_seconds=MAX_LAG_SECONDS) for fault in history.faults]
     export = _check_reads(history.export_reads, export_faults, oracle) if history.export_reads else None
     successful_reads = _sort_successful_reads(reads)
     client_violations, notes = (
         _check_clients(history, reads, oracle, scenario.checked_answer_count) if checks_clients else ([], [])
     )
+    if history.subscriptions:
+        subscription_violations, note = check_subscriptions(history.subscriptions, successful_reads, oracle)
+        client_violations += subscription_violations
+        notes.append(note)
+    if history.definitions:
+        client_violations += check_definitions(history.definitions, history.usage[-1].seconds)
+        notes.append(f"Definitions: {len(history.definitions)} statements")
     violations = [
         *history.violations,
         *check_log_release(history.wal, history.faults),
         *result.violations,
-        *check_reported_lags(successful_reads, oracle.commits, history.faults),
+        *check_reported_lags([*successful_reads, *history.definition_reads], oracle.commits, history.faults),
         *check_statuses(successful_reads, history.faults),
         *check_common_positions(successful_reads if scenario.group_name else ()),
         *check_delays(successful_reads, history.faults, oracle.commits),

@@ -20,18 +20,22 @@ from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.testbed.checks.checker import CheckResult, check_history
 from crossfeed.testbed.deployments.local import LocalDeployment
 from crossfeed.testbed.deployments.source_host import RemoteEnvironment
-from crossfeed.testbed.environment import LOOKUP_VIEWS, FreightEnvironment
+from crossfeed.testbed.environment import FREIGHT_VIEW_NAME, LOOKUP_VIEWS, FreightEnvironment
 from crossfeed.testbed.faults.cluster import ENTRY_POINT, LocalCluster
+from crossfeed.testbed.faults.hosts import GATEWAY_PASSWORD
 from crossfeed.testbed.faults.injector import EVICTING_RESIDENT_BYTES, FaultInjector
 from crossfeed.testbed.faults.matrix import OUTAGE_TARGETS, PARTITION_KINDS, SOURCE_KINDS, FaultSpec
 from crossfeed.testbed.faults.network import PacketFilter, enter_private_network
+from crossfeed.testbed.oracle import Oracle
 from crossfeed.testbed.runner.deployment import Export
 from crossfeed.testbed.runner.history import MAX_LAG_SECONDS, History, Violation
-from crossfeed.testbed.runner.recorder import read_view_states
+from crossfeed.testbed.runner.recorder import Task, read_view_states
 from crossfeed.testbed.runner.report import Report, build_report
 from crossfeed.testbed.runner.resources import ResourceMonitor
 from crossfeed.testbed.runner.run import Run
 from crossfeed.testbed.runner.scenario import LAYERED_VIEWS, Scenario
+from crossfeed.testbed.runner.subscribers import Subscriber
+from crossfeed.testbed.runner.view_definer import DEFINED_VIEWS, ViewDefiner
 from crossfeed.testbed.servers import Server
 
 Phase = Literal["backfill", "steady", "compaction"]
@@ -40,6 +44,13 @@ _VIEW_WITHOUT_MONGODB = {
     "order_tiers": "SELECT o.order_id, o.amount, t.tier "
     "FROM erp.orders o LEFT JOIN crm.tiers t ON t.customer_id = o.customer_id"
 }
+_FILTERED_VIEW_NAME = "filtered_freight"
+_ROW_FILTER = "tier = 'gold' OR amount < 50"
+_USERS: dict[str, dict[str, object]] = {
+    "crossfeed": {"password": GATEWAY_PASSWORD, "can_define_views": True},
+    "filtered": {"password": GATEWAY_PASSWORD, "row_filters": {FREIGHT_VIEW_NAME: _ROW_FILTER}},
+}
+_SHORT_SUBSCRIPTION_SECONDS, _LONG_SUBSCRIPTION_SECONDS = 7, 45
 _BACKFILL_PROGRESS_PATTERN = re.compile(r"[1-9][0-9,]* rows read")
 _TARGET_ROLES = {"third-of-workers": "worker", "all-minio": "minio"}
 _FAILED_CATCH_UP_TIMEOUT_SECONDS = 10
@@ -65,6 +76,8 @@ class FaultScenario(Scenario, frozen=True, kw_only=True):
     worker_count: int = 3
     query_shard_count: int = 0
     has_export: bool = False
+    has_subscribers: bool = False
+    defines_views: bool = False
     has_one_minio_node: bool = False
     source_host: Address | None = None
     access: str = "auto"
@@ -184,7 +197,9 @@ class _ClusterDeployment(LocalDeployment):
             scenario.has_export,
             EVICTING_RESIDENT_BYTES if "corrupt-cache" in self._fault_kinds else "3GB",
             scenario.has_one_minio_node,
+            _USERS if scenario.has_subscribers or scenario.defines_views else {},
         )
+        self._subscribers: list[Subscriber] = []
         self._hosts_with_bad_disk: list[Server] = []
         self._has_recovered = True
         self.gateway_urls = [node.url for node in self._cluster.nodes["gateway"]]
@@ -196,7 +211,7 @@ class _ClusterDeployment(LocalDeployment):
         scenario, run = self._scenario, Run(self._scenario, self, report_progress)
         try:
             with self._cluster:
-                history = run.record_history()
+                history = run.record_history(lambda history: self._wait_for_clients(run))
         finally:
             self._save_logs(run.history)
         report_progress("Checking the history")
@@ -205,12 +220,34 @@ class _ClusterDeployment(LocalDeployment):
 
     def run_backfill(self, run: Run) -> None:
         run.report_progress("Starting the nodes")
+        self._throttle_scans(self._scenario.phase == "backfill")
         for node in self._cluster.list_nodes():
             node.launch()
         if self._scenario.phase == "backfill":
             self._wait_for_backfill()
         else:
             self._wait_for_recovery(run, "the start")
+
+    def open_oracle(self) -> Oracle:
+        views = self._environment.views | (DEFINED_VIEWS if self._scenario.defines_views else {})
+        views[_FILTERED_VIEW_NAME] = f"FROM {FREIGHT_VIEW_NAME} WHERE {_ROW_FILTER}"
+        return Oracle(self._environment.record, views)
+
+    def list_clients(self, history: History) -> list[Task]:
+        urls = self.gateway_urls
+        if self._scenario.has_subscribers:
+            filtered_urls = [node.format_url("filtered") for node in self._cluster.nodes["gateway"]]
+            self._subscribers = [
+                Subscriber(
+                    filtered_urls, history, FREIGHT_VIEW_NAME, _FILTERED_VIEW_NAME, _LONG_SUBSCRIPTION_SECONDS
+                ),
+                *(
+                    Subscriber(urls, history, name, name, _SHORT_SUBSCRIPTION_SECONDS)
+                    for name in self._scenario.views.keys() & {FREIGHT_VIEW_NAME, "tier_totals"}
+                ),
+            ]
+        tasks: list[Task] = [subscriber.run_subscriptions for subscriber in self._subscribers]
+        return tasks + [ViewDefiner(urls, history).run_statements] * self._scenario.defines_views
 
     def inject_faults(self, run: Run) -> None:
         if self._has_recovered:
@@ -269,6 +306,7 @@ class _ClusterDeployment(LocalDeployment):
         self._hosts_with_bad_disk += hosts if spec.kind in ("full-disk", "corrupt-cache") else ()
         started_at, inner_periods = time.time(), []
         with injector.inject_fault(spec, hosts):
+            self._throttle_scans(False)
             repair_time = time.monotonic() + spec.hold_seconds
             if inner_specs:
                 run.monitor_deployment((spec.hold_seconds - inner_specs[0].hold_seconds) / 2)
@@ -282,6 +320,26 @@ class _ClusterDeployment(LocalDeployment):
         for host in hosts:
             host.wait_until_ready()
         return [(started_at, ended_at), *inner_periods]
+
+    def _throttle_scans(self, is_throttled: bool) -> None:
+        """At a byte for each row and second, a backfill of any size lasts until its fault."""
+        for source, row_count in (
+            ("erp", self._scenario.size.orders),
+            ("tms", self._scenario.size.shipments),
+        ):
+            for proxy in self._environment.proxies[source]:
+                proxy.set_bandwidth(row_count if is_throttled else 0)
+
+    def _wait_for_clients(self, run: Run) -> None:
+        """Wait until subscribers are current, and a defined view was read. The checker reports a timeout."""
+        reads = sorted(run.history.reads, key=lambda read: read.invoked_at)
+        versions = {row.view_name: row.version for read in reads for row in read.rows}
+        deadline = time.monotonic() + run.catch_up_timeout_seconds
+        while time.monotonic() < deadline and (
+            not all(subscriber.has_reached_version(versions) for subscriber in self._subscribers)
+            or (self._scenario.defines_views and not run.history.definition_reads)
+        ):
+            run.monitor_deployment(0.1)
 
     def _wait_for_backfill(self) -> None:
         """Wait until a gateway reports that the backfill has read rows."""

@@ -4,7 +4,7 @@ import json
 import secrets
 import subprocess
 import sys
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Self
@@ -26,7 +26,7 @@ class LocalCluster:
     """A context manager that starts etcd and MinIO on entry, and kills every process on exit.
 
     With a `packet_filter`, every host can be partitioned, and MinIO has four nodes unless
-    `has_one_minio_node`.
+    `has_one_minio_node`. `users` has the settings of the gateways' users, by name.
 
     Attributes:
         nodes: By group: `coordinator`, `worker`, `compactor`, `gateway`, `query`, `exporter` and
@@ -44,6 +44,7 @@ class LocalCluster:
         has_export: bool = False,
         max_resident_bytes: str = "3GB",
         has_one_minio_node: bool = False,
+        users: Mapping[str, Mapping[str, object]] = {},
     ) -> None:
         self.packet_filter = packet_filter
         self.etcd = EtcdCluster(directory / "etcd", member_count=3)
@@ -51,6 +52,7 @@ class LocalCluster:
             directory, is_distributed=packet_filter is not None and not has_one_minio_node
         )
         config_text = self._build_config_text(environment, query_shard_count, max_resident_bytes)
+        config_text += format_sections({f"gateway.users.{name}": values for name, values in users.items()})
         self.export_url = f"{self.object_stores[0].url}/export"
         if has_export:
             export = {"url": self.export_url, "interval_seconds": 5}

@@ -12,6 +12,8 @@ from crossfeed.testbed.faults.network import PRIVATE_ADDRESS
 from crossfeed.testbed.servers import MinioServer, Server
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 
+GATEWAY_PASSWORD = "fault-test"
+
 _LEASE_PATTERN = re.compile(r"acquired \S+ with epoch (\d+)")
 _LISTENING_ROLES = ("coordinator", "worker", "gateway", "query")
 
@@ -31,7 +33,11 @@ class CrossfeedNode(Server):
 
     @property
     def url(self) -> str:
-        return f"postgresql://crossfeed@{LOOPBACK_HOST}:{self.port}/crossfeed"
+        return self.format_url("crossfeed")
+
+    def format_url(self, user_name: str) -> str:
+        """A gateway without users ignores the password."""
+        return f"postgresql://{user_name}:{GATEWAY_PASSWORD}@{LOOPBACK_HOST}:{self.port}/crossfeed"
 
     def get_exit_code(self) -> int | None:
         """Return the exit code of a process that has exited without `kill` or `stop`."""

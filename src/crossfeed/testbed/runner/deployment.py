@@ -8,7 +8,8 @@ from typing import TYPE_CHECKING, NamedTuple, Protocol
 
 from crossfeed.testbed.load.generator import TableLoad
 from crossfeed.testbed.oracle import BaseOracle
-from crossfeed.testbed.runner.history import Usage
+from crossfeed.testbed.runner.history import History, Usage
+from crossfeed.testbed.runner.recorder import Task
 
 if TYPE_CHECKING:
     from crossfeed.testbed.runner.run import Run
@@ -49,6 +50,10 @@ class Deployment(ABC):
     def run_backfill(self, run: "Run") -> None:
         """Start the pipeline, and return when the measurement can begin."""
         run.wait_until_served()
+
+    def list_clients(self, history: History) -> list[Task]:
+        """Return the clients that need this deployment's users."""
+        return []
 
     def inject_faults(self, run: "Run") -> None:
         """Add each fault to `run.history`, and return when the load should stop."""

@@ -127,6 +127,40 @@ class Wait(msgspec.Struct, frozen=True):
     read: Read
 
 
+class SubscribedVersion(msgspec.Struct, frozen=True):
+    """The sum of all changes so far. If netted, removals came first, and no removed row was added."""
+
+    version: int
+    row_count: int
+    checksum: str
+    is_netted: bool = True
+
+
+class Subscription(msgspec.Struct):
+    """One connection of a subscriber. `is_refused` means that it was told to subscribe without `AFTER`."""
+
+    view_name: str
+    expected_view_name: str
+    gateway_index: int
+    invoked_at: float
+    after_version: int | None
+    versions: list[SubscribedVersion] = []
+    error: str | None = None
+    is_refused: bool = False
+
+
+class Definition(msgspec.Struct):
+    """A statement, the errors of its attempts, and which gateways had its view once it had succeeded."""
+
+    view_name: str
+    statement: str
+    invoked_at: float
+    completed_at: float | None = None
+    errors: list[str] = []
+    serving_gateway_indexes: list[int] = []
+    absent_gateway_indexes: list[int] = []
+
+
 class WalSample(msgspec.Struct, frozen=True):
     sampled_at: float
     head_lsn: int
@@ -186,6 +220,7 @@ class History(msgspec.Struct):
 
     Attributes:
         export_reads: The reads of the Delta Lake table.
+        definition_reads: The samples of the views of `definitions`.
         client_errors: Those of analysts and of callers of `wait_for`, failed connections included.
         violations: Those that the deployment noticed during the run.
         usage: Totals from the start of the clients until the end of the run.
@@ -199,6 +234,9 @@ class History(msgspec.Struct):
     export_reads: list[Read] = []
     answers: list[Answer] = []
     waits: list[Wait] = []
+    subscriptions: list[Subscription] = []
+    definitions: list[Definition] = []
+    definition_reads: list[Read] = []
     client_errors: list[str] = []
     violations: list[Violation] = []
     wal: list[WalSample] = []

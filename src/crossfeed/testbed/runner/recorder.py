@@ -94,7 +94,7 @@ class _Client:
         invoked_at, rows, contents, message = time.time(), [], None, None
         try:
             connection = self._connection or self._connect(gateway_index)
-            with _abort_after(connection, self._timeout_seconds):
+            with abort_after(connection, self._timeout_seconds):
                 invoked_at = time.time()
                 if sampled_view is None:
                     rows = read_positions(connection, polled_view)
@@ -300,18 +300,27 @@ def read_positions(connection: psycopg.Connection, view_name: str | None = None)
 
 
 @contextlib.contextmanager
-def _abort_after(connection: psycopg.Connection, timeout_seconds: float) -> Iterator[None]:
-    """Shut the socket down at the timeout. A paused or partitioned server would ignore a cancel request."""
+def abort_after(
+    connection: psycopg.Connection, timeout_seconds: float, stop_event: threading.Event | None = None
+) -> Iterator[None]:
+    """Shut the socket down at the timeout, or once `stop_event` is set.
+
+    A paused or partitioned server would ignore a cancel request.
+    """
+    deadline, has_ended = time.monotonic() + timeout_seconds, threading.Event()
     with socket.socket(fileno=socket.dup(connection.fileno())) as duplicate:
 
         def shut_down_socket() -> None:
-            with contextlib.suppress(OSError):
-                duplicate.shutdown(socket.SHUT_RDWR)
+            while not has_ended.wait(min(deadline - time.monotonic(), _POLL_INTERVAL_SECONDS)):
+                if time.monotonic() >= deadline or (stop_event and stop_event.is_set()):
+                    with contextlib.suppress(OSError):
+                        duplicate.shutdown(socket.SHUT_RDWR)
+                    return
 
-        timer = threading.Timer(timeout_seconds, shut_down_socket)
-        timer.start()
+        thread = threading.Thread(target=shut_down_socket)
+        thread.start()
         try:
             yield
         finally:
-            timer.cancel()
-            timer.join()
+            has_ended.set()
+            thread.join()

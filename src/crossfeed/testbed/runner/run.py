@@ -128,7 +128,7 @@ class Run:
             functions.append(functools.partial(self.recorder.sample_versions, scenario.duration_seconds))
         if scenario.checks == "clients":
             functions += create_wait_callers(urls, self.history, self._postgres)
-        return functions
+        return functions + self._deployment.list_clients(self.history)
 
     def _wait_for_last_commits(self) -> dict[SourceShard, int]:
         """Return the position of each shard's last commit. The checker reports a timeout."""
