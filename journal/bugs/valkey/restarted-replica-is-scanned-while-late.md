@@ -1,5 +1,7 @@
 # A restarted Valkey replica was scanned while it was late
 
+> Superseded in part by [A slow Valkey replica reverted rows after 25 s](slow-replica-reverts-rows.md).
+
 ## Problem
 
 The URL's replica is behind the stored offset, has a new replication ID and no `master_replid2`, and its primary does not answer `INFO`. If the primary has crashed, a scan is right.

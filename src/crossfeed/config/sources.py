@@ -136,12 +136,18 @@ class ValkeyConfig(BaseSourceConfig):
             published. The default is 30 with Sentinel or a cluster. Otherwise it is 0, which saves up to a
             second of lag, since nothing is known to promote a replica. Set it if something else does
             (journal/bugs/valkey/failover-removes-served-rows.md).
+        replica_catch_up_seconds: How long the URL's replica may advance without reaching the position, after
+            a change of its replication ID and without `INFO` on its primary, before it is scanned. Views then
+            resume by themselves after that primary's crash. It is off, because a slower replica reverts rows.
+            Set it if capture cannot reach the primary, and availability matters more
+            (journal/bugs/valkey/slow-replica-reverts-rows.md).
         min_replicas_to_write: The server's setting of that name, for a user who may not run `CONFIG GET`.
     """
 
     type: Literal["valkey"]
     tables: dict[str, ValkeyTableConfig] = {}
     replica_timeout_seconds: float | None = Field(default=None, ge=0)
+    replica_catch_up_seconds: float | None = Field(default=None, gt=0)
     min_replicas_to_write: int | None = Field(default=None, ge=1)
 
 

@@ -6,6 +6,7 @@ import socket
 import threading
 import time
 from contextlib import ExitStack, contextmanager, suppress
+from types import SimpleNamespace
 
 import psycopg
 import pytest
@@ -318,7 +319,6 @@ def try_reopen(replica):
 
 
 def assert_is_not_scanned(replica):
-    """Retry for several times the `_CATCH_UP_SECONDS` of `late_standby`."""
     deadline = time.monotonic() + 4
     while time.monotonic() < deadline:
         if try_reopen(replica):
@@ -327,9 +327,8 @@ def assert_is_not_scanned(replica):
 
 
 @pytest.fixture
-def late_standby(servers, tmp_path, monkeypatch):
+def late_standby(servers, tmp_path):
     """Capture, a promoted server that has its 3,000 last writes, and a replica that has none of them."""
-    monkeypatch.setattr("crossfeed.sources.valkey.replication_info._CATCH_UP_SECONDS", 1, raising=False)
     primary, standby, proxy = servers
     with build_server(tmp_path / "c") as successor, start_replica(primary.url) as replica:
         follow_primary(successor, primary)
@@ -352,7 +351,7 @@ def test_new_replica_of_a_late_one_is_not_scanned_without_permission_for_info(la
     with build_server(tmp_path / "d") as child:
         follow_primary(child, standby)
         run_commands(connect(standby), "ACL SETUSER default -info")
-        replica.source = build_source(child.url)
+        replica.source = build_source(child.url, replica_catch_up_seconds=1)
         assert_is_not_scanned(replica)
         run_commands(connect(standby), "CLIENT UNPAUSE")
         wait_until(lambda: try_reopen(replica))
@@ -374,7 +373,7 @@ def test_late_replica_is_not_scanned_after_its_restart_without_permission_for_in
     replica, successor, standby = late_standby
     run_commands(connect(successor), "ACL SETUSER default -info")
     restart_late_replica(standby, successor.port)
-    replica.source = build_source(standby.url)
+    replica.source = build_source(standby.url, replica_catch_up_seconds=1)
     assert_is_not_scanned(replica)
     run_commands(connect(standby), "CLIENT UNPAUSE")
     wait_until(lambda: try_reopen(replica))
@@ -404,11 +403,10 @@ def forward_slowly(server):
             is_stopped.set()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="it looks like an emptied primary's replica"
-)
-def test_slow_replica_is_not_scanned_after_its_restart_without_permission_for_info(late_standby):
+def test_slow_replica_is_not_scanned_after_its_restart_without_permission_for_info(late_standby, monkeypatch):
     replica, successor, standby = late_standby
+    fast_clock = SimpleNamespace(monotonic=lambda: 1000 * time.monotonic())  # Any default timeout expires.
+    monkeypatch.setattr("crossfeed.sources.valkey.replication_info.time", fast_clock)
     with forward_slowly(successor) as port:
         restart_late_replica(standby, port)
         run_commands(connect(standby), "CLIENT UNPAUSE")
@@ -418,19 +416,19 @@ def test_slow_replica_is_not_scanned_after_its_restart_without_permission_for_in
 
 @pytest.mark.parametrize("has_handovers", [False, True])
 def test_replica_of_an_emptied_primary_is_scanned_without_permission_for_info(
-    servers, tmp_path, monkeypatch, has_handovers
+    servers, tmp_path, has_handovers
 ):
-    """In a cluster, a failing capture gets a new source more often than `_CATCH_UP_SECONDS`."""
+    """In a cluster, a failing capture gets a new source more often than `replica_catch_up_seconds`."""
 
     def try_next_session():
         if has_handovers:
-            replica.source = build_source(standby.url)
+            replica.source = build_source(standby.url, **settings)
         return try_reopen(replica)
 
-    monkeypatch.setattr("crossfeed.sources.valkey.replication_info._CATCH_UP_SECONDS", 1, raising=False)
+    settings = {"replica_catch_up_seconds": 1}
     primary, standby, _ = servers
     run_commands(connect(primary), f"HSET tier:2 tier {'a' * 100_000}")
-    with build_server(tmp_path / "c") as emptied, start_replica(standby.url) as replica:
+    with build_server(tmp_path / "c") as emptied, start_replica(standby.url, settings=settings) as replica:
         replica.catch_up()
         run_commands(connect(emptied), "CONFIG SET repl-diskless-sync-delay 0 repl-ping-replica-period 1")
         run_commands(connect(emptied), "ACL SETUSER default -info")
@@ -438,6 +436,29 @@ def test_replica_of_an_emptied_primary_is_scanned_without_permission_for_info(
         wait_until(try_next_session, timeout=30)
         replica.catch_up()
         assert not replica.rows["tiers"]
+
+
+@pytest.mark.parametrize("remedy", ["grant", "setting"])
+def test_view_on_the_replica_of_an_emptied_primary_resumes_after_either_hint(servers, tmp_path, remedy):
+    primary, standby, _ = servers
+    run_commands(connect(primary), f"HSET tier:2 tier {'a' * 100_000}")
+    tables = 'tables.items = { key_pattern = "tier:{id}", columns = { id = "BIGINT" } }'
+    path = write_config(tmp_path, "valkey", [standby.url], tables)
+    with build_server(tmp_path / "c") as emptied, ObservedPipeline(path, 1) as pipeline:
+        pipeline.wait_for(lambda: pipeline.query("SELECT count(*) FROM items") == [(2,)])
+        assert not build_source(standby.url).list_warnings()
+        run_commands(connect(emptied), "CONFIG SET repl-diskless-sync-delay 0 repl-ping-replica-period 1")
+        run_commands(connect(emptied), "HSET tier:3 points 3; ACL SETUSER default -info")
+        follow_primary(standby, emptied)
+        pipeline.wait_for_status("items", "stale", "replica_catch_up_seconds")
+        assert len(pipeline.query("SELECT id FROM items")) == 2
+        assert "does not answer INFO" in build_source(standby.url).list_warnings()[0]
+        if remedy == "grant":
+            run_commands(connect(emptied), "ACL SETUSER default +info")
+        else:
+            write_config(tmp_path, "valkey", [standby.url], f"replica_catch_up_seconds = 1\n{tables}")
+            assert pipeline.reload()
+        pipeline.wait_for(lambda: pipeline.query("SELECT id FROM items") == [(3,)])
 
 
 def test_replica_is_not_awaited_for_writes_that_a_failover_has_lost(servers, tmp_path):

@@ -22,7 +22,6 @@ _UPSTREAM_RETRY_SECONDS = 20.0
 _MAX_CHAIN_LENGTH = 8
 # A primary sends a PING every `repl-ping-replica-period`, which is 10 seconds by default.
 _MAX_SILENT_SECONDS = 11
-_CATCH_UP_SECONDS = 25.0
 
 
 def count_replicas(info: Mapping[str, str], max_lag_seconds: int) -> int:
@@ -111,20 +110,22 @@ class WriteQuorum:
 class LogProgress:
     """The offsets of a replica that may be late, from `first_offset` on.
 
-    Its parent sends the missing commands as fast as the replica applies them. So a late replica is either
-    stalled, or soon current. One whose primary has lost them advances, at least by PINGs, and stays behind.
+    A replica that catches up over a slow link looks like a current one whose primary has lost the missing
+    commands: both advance, and stay behind. Only `replica_catch_up_seconds` can decide between them.
+
+    Attributes:
+        advancing_seconds: The time from the first increase of the offset to the last one.
     """
 
     def __init__(self, first_offset: int) -> None:
         self.first_offset = self._last_offset = first_offset
         self._first_advanced_at = math.inf
-        self.is_current = False
+        self.advancing_seconds = 0.0
 
     def record_offset(self, offset: int) -> None:
-        """Set `is_current` once the offset has been advancing for `_CATCH_UP_SECONDS`."""
         if offset > self._last_offset:
             self._first_advanced_at = min(self._first_advanced_at, time.monotonic())
-            self.is_current = time.monotonic() - self._first_advanced_at >= _CATCH_UP_SECONDS
+            self.advancing_seconds = time.monotonic() - self._first_advanced_at
         self._last_offset = offset
 
 
@@ -152,10 +153,10 @@ class Upstream:
             return 0
         offset = int(info["master_repl_offset"])
         if not self.has_reached_primary:
-            # A replica has no previous log after its primary's crash, but also after its own restart.
             progress = log_progress.setdefault(info["master_replid"], LogProgress(offset))
             progress.record_offset(offset)
-            return progress.first_offset if progress.is_current and not _has_previous_log(info) else math.inf
+            catch_up_seconds = self._context.config.replica_catch_up_seconds or math.inf
+            return progress.first_offset if progress.advancing_seconds >= catch_up_seconds else math.inf
         if not _has_previous_log(info):  # The primary's log began empty.
             return 0
         if info["master_replid2"] == replication_id:

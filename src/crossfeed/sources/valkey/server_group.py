@@ -143,7 +143,9 @@ class ServerGroup(ABC):
         if int(info["master_repl_offset"]) < min_offset:
             raise TransientError(
                 f"{client.connection.label} is a replica that has not reached the captured offset {offset}.",
-                "If the primary has lost that offset, let the user run INFO on the replica's primary."
+                "It may be catching up, or its primary may have lost that offset, as in a crash. Let the "
+                "user run INFO on the replica's primary, or accept the loss with replica_catch_up_seconds = "
+                f"1 in [sources.{self._context.source_name}]."
                 if inherited_offset == math.inf and info["master_replid"] != replication_id
                 else None,
             )

@@ -25,7 +25,7 @@ from crossfeed.sources.valkey.discovery import discover_tables
 from crossfeed.sources.valkey.packed_values import pack_fields, unpack_columns
 from crossfeed.sources.valkey.replay import KeyReplay
 from crossfeed.sources.valkey.replica_gate import ReplicaHistory
-from crossfeed.sources.valkey.replication_info import WriteQuorum
+from crossfeed.sources.valkey.replication_info import Upstream, WriteQuorum
 from crossfeed.sources.valkey.session import ValkeySession
 from crossfeed.sources.valkey.slot_imports import compute_slot, expand_ranges
 from crossfeed.sources.valkey.state import ResumeToken, decode_record
@@ -100,6 +100,20 @@ class ValkeySource(Source[ValkeyConfig]):
                         with problems.collect():
                             _check_table(client, layout, list(filter(layout.pattern.match, sample)))
         problems.raise_errors()
+
+    def list_warnings(self) -> list[str]:
+        with connect_to_primaries(self.context) as clients, contextlib.ExitStack() as resources:
+            if Upstream(self.context, clients[0], resources).has_reached_primary:
+                return []
+        effect = (
+            "rows can revert if the replica needs longer than replica_catch_up_seconds"
+            if self.context.config.replica_catch_up_seconds
+            else "after a crash of the primary, the views are stale until you set replica_catch_up_seconds"
+        )
+        return [
+            "The URL leads to a replica whose primary does not answer INFO. The lag is unknown, and "
+            f"{effect}. Let the user run INFO on the primary."
+        ]
 
     def open_session(self, request: SessionRequest) -> SourceSession:
         return ValkeySession(self.context, request, self._replica_history)
