@@ -173,7 +173,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ROW-2: branches were cast twice](planner/branch-types.md)
 - [A choice among `char(n)` values had one length](planner/char-padding.md)
 - [A union of a `char(n)` choice and text was refused](planner/char-union-with-text.md)
-- [Errors under the clock and in range joins, and types lost between layers](planner/clock-dialect-and-range-review.md)
+- [Errors under the clock and in range joins, and types lost between layers](planner/clock-dialect-and-range-review.md) *(superseded in part)*
 - [A join key with columns of two tables (STOP-4, STOP-26)](planner/composite-join-keys.md)
 - [Elements of a computed array compared as plain text](planner/computed-list-loses-source-type.md)
 - [A filter made a dimension an ordinary input](planner/filter-demotes-dimension.md)
@@ -188,6 +188,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A subquery could not name an outer table that is called like its own column](planner/outer-table-named-like-inner-column.md)
 - [A comparison of plain text beside a nested enum or citext was refused](planner/plain-field-beside-a-source-type.md)
 - [Range joins multiplied if their date came from a dimension](planner/range-join-through-dimension.md)
+- [Solving a difference from the clock dropped its failures](planner/solved-clock-differences.md)
 - [A string literal beside a column stopped the view](planner/string-literal-in-macro.md)
 - [A union of two enums kept its order after one gained a label](planner/union-of-equal-enums.md)
 
@@ -430,9 +431,10 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [Repeated slot migrations with kills of capture](valkey/repeated-migrations.md)
 - [A Valkey replica that restarted from an older RDB reverted rows](valkey/replica-behind-the-position.md)
 - [STOP-21: resharding restarted a scan for each slot](valkey/reshard-rescans.md)
-- [A restarted Valkey replica was scanned while it was late](valkey/restarted-replica-is-scanned-while-late.md)
+- [A restarted Valkey replica was scanned while it was late](valkey/restarted-replica-is-scanned-while-late.md) *(superseded in part)*
 - [STOP-23: capture stayed on the old primary until a failover had ended](valkey/sentinel-old-address.md)
 - [The fix of ROW-9 ignored an edit of `sentinel_service`](valkey/sentinel-service-edit.md)
+- [A slow Valkey replica reverted rows after 25 s](valkey/slow-replica-reverts-rows.md)
 - [ROW-9: a stale Sentinel sent capture back to the old primary](valkey/stale-sentinel.md)
 - [The uncounted stream could crash Valkey](valkey/uncounted-stream-crashes-the-server.md)
 - [`verify` rejected a right view after a `MIGRATE` had timed out](valkey/verify-after-migrate-timeout.md)

@@ -1,5 +1,7 @@
 # Errors under the clock and in range joins, and types lost between layers
 
+> Superseded in part by [Solving a difference from the clock dropped its failures](solved-clock-differences.md).
+
 A review of `now()`, `dialect = "postgres"` and range joins, with about 130 views in PostgreSQL's dialect against PostgreSQL 18, 135 clock views
 at ten times each against DuckDB, 33 placements of an error cell on three access paths, and 200 random range joins.
 

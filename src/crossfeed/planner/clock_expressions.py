@@ -13,7 +13,7 @@ from crossfeed.planner.bands import TIME_TYPES
 from crossfeed.planner.clock_calls import has_clock_call, reads_clock
 from crossfeed.planner.expressions import bind_expression
 from crossfeed.planner.join_keys import convert_to_ordered_type
-from crossfeed.planner.sandbox import Sandbox
+from crossfeed.planner.sandbox import CLOCK_CALL, CLOCK_FUNCTION, Sandbox
 from crossfeed.planner.scalar import Scalar, Variable
 from crossfeed.planner.scope import Scope
 from crossfeed.planner.source_types.terms import Term, TermBuilder, list_operands, map_children
@@ -32,6 +32,7 @@ _STORED_TYPE_PATTERN = re.compile(r"[A-Z_ ]+|DECIMAL\([\d,]+\)")
 _DATE_DIFF_NAMES = ("date_diff", "datediff")
 _CALENDAR_UNITS = ("year", "quarter", "month", "day", "hour", "minute", "second")
 _MAX_OFFSET_DAYS = 1_000_000
+_SHIFT_FUNCTIONS = ("+", "-", "timezone", "date_trunc")
 _DAY_MICROSECONDS = 86_400_000_000
 # An interval compares as its length with 30 days to a month.
 _INTERVAL_MICROSECONDS = "epoch_us($1 - to_months(12 * year($1)::INT)) + year($1) * 360 * 86400000000"
@@ -139,7 +140,11 @@ class ClockExpression:
     def _solve_difference(
         self, difference: Node, operator: str, limit: Node
     ) -> tuple[Node, str, Node] | None:
-        """Convert a comparison such as `current_date - day > 30` to `day < current_date - 30`."""
+        """Convert a comparison such as `current_date - day > 30` to `day < current_date - 30`.
+
+        The difference fails for some infinite and extreme times, so the row's side still computes it, from
+        the year 9999. Only times before 280,000 BC fail for that year and not for the current one.
+        """
         if (
             not (terms := self._split_difference(difference))
             or has_clock_call(limit)
@@ -148,16 +153,13 @@ class ClockExpression:
             return None
         is_age = _is_clock_value(terms[0])
         clock, row = terms if is_age else terms[::-1]
-        if not (_is_clock_value(clock) and self._is_row_value(row)):
+        if not (_is_clock_value(clock) and self._is_row_value(row) and self._is_near_now(clock)):
             return None
         clock_type, row_type, limit_type = (self._bind_node(item).type for item in (clock, row, limit))
         if clock_type == row_type == "DATE" and limit_type in ("INTEGER", "BIGINT"):
             length, unit_count, offset = "$1", 1, "{}"
         elif clock_type in TIME_TYPES[1:] and row_type in TIME_TYPES and limit_type == "INTERVAL":
             length, unit_count, offset = _INTERVAL_MICROSECONDS, _DAY_MICROSECONDS, "to_microseconds({})"
-            # The difference fails for an infinite time, so that must fail here too.
-            epoch = f"CAST('epoch' AS {clock_type})"
-            row = self._build_node(f"CASE WHEN isinf($1) THEN {epoch} + ($1 - {epoch}) ELSE $1 END", row)
         else:
             return None
         sql = self._sandbox.format_expression(self._build_node(f"TRY({length})", limit))
@@ -165,7 +167,29 @@ class ClockExpression:
         if count is None or abs(count) > _MAX_OFFSET_DAYS * unit_count:
             return None
         threshold = self._build_node(f"$1 + {offset.format(-count if is_age else count)}", clock)
+        if difference.get("function_name") != "-" or clock_type != "DATE":  # That difference is a BIGINT.
+            row = self._build_node(
+                "CASE WHEN $1 IS NOT NULL THEN $2 END", self._substitute_latest_time(difference), row
+            )
         return row, _mirror_operator(operator) if is_age else operator, threshold
+
+    def _is_near_now(self, clock: Node) -> bool:
+        """Return whether the clock value is always between the years 1970 and 9999."""
+        node = clock
+        while node.get("function_name") != CLOCK_FUNCTION:
+            operands = list(filter(has_clock_call, list_operands(node)))
+            is_shift = node["class"] == "CAST" or node.get("function_name") in _SHIFT_FUNCTIONS
+            if not is_shift or len(operands) != 1 or self._bind_node(node).type not in TIME_TYPES:
+                return False
+            [node] = operands
+        sql = self._sandbox.format_expression(clock).replace(CLOCK_CALL, "TIMESTAMPTZ '2000-01-01'")
+        return self._sandbox.fetch_rows(f"SELECT TRY(year({sql}) BETWEEN 1971 AND 3000)") == [(True,)]
+
+    def _substitute_latest_time(self, node: Node) -> Node:
+        """Replace each clock value in `node` by the latest time that `_is_near_now` allows."""
+        if _is_clock_value(node):
+            return self._build_node(f"CAST('9999-12-31' AS {self._bind_node(node).type})")
+        return map_children(node, self._substitute_latest_time)
 
     def _split_difference(self, node: Node) -> tuple[Node, Node] | None:
         """Return the minuend and the subtrahend."""
@@ -181,10 +205,7 @@ class ClockExpression:
             return operands[0], operands[1]
         if self._find_date_diff_unit(node) != "day":
             return None
-        start, end = (
-            self._build_node("CASE WHEN isfinite($1) THEN CAST($1 AS DATE) END", item)
-            for item in operands[1:]
-        )
+        start, end = (self._build_node("CAST($1 AS DATE)", item) for item in operands[1:])
         return end, start
 
     def _truncate_clock_values(self, node: Node) -> Node:

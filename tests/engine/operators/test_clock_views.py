@@ -3,6 +3,7 @@
 import re
 from random import Random
 
+import duckdb
 import pytest
 
 from crossfeed.engine.joins.bounds import TermBounds
@@ -147,6 +148,8 @@ def load_hourly_rows(sql):
         ("now() - moment > INTERVAL 2 DAY", 3, 3),
         ("day >= (now() - INTERVAL 9 DAY)::DATE", 3, 0),
         ("current_date - day <= 10", 25, 24),
+        ("(current_date - day)::INT <= 10", 25, 24),
+        ("timezone('Asia/Tokyo', now() - INTERVAL 1 DAY) - moment::TIMESTAMP > INTERVAL 2 DAY", 3, 3),
         ("date_diff('day', moment, now()) > 10", 25, 24),
     ],
 )
@@ -236,3 +239,40 @@ def test_error_in_try_or_in_an_unused_lambda_does_not_block_the_view(value):
         view.time = START_TIME + day_count * 24 * HOUR
         cluster.apply(view.build_upserts())
         assert count_view_rows(cluster) == view.compute_expected_rows()
+
+
+EXTREME_TIMES = {
+    "DATE": ["infinity", "-infinity", "5877642-06-25 (BC)", "5881580-07-10", "0001-01-01"],
+    "TIMESTAMP": ["infinity", "-infinity", "290309-12-22 (BC) 00:00:00", "294247-01-01", "0001-01-01"],
+}
+
+
+@pytest.mark.parametrize(
+    ("time_type", "condition"),
+    [
+        ("DATE", "(current_date - x)::INT > 3"),
+        ("DATE", "(x - current_date)::INT > 3"),
+        ("DATE", "current_date - x > 3"),
+        ("DATE", "((current_date - 30000) - x)::INT > 3"),
+        ("DATE", "(CASE WHEN day(now()) = 30 THEN DATE 'infinity' END) - x >= 3"),
+        ("DATE", "date_diff('day', x, now()) > 3"),
+        ("DATE", "date_diff('day', x, current_date)::INT > 3"),
+        ("DATE", "localtimestamp - x > INTERVAL 1 DAY"),
+        ("TIMESTAMP", "localtimestamp - x > INTERVAL 1 DAY"),
+        ("TIMESTAMP", "x - (localtimestamp - INTERVAL 99 YEAR) > INTERVAL 1 DAY"),
+        ("TIMESTAMP", "date_diff('day', localtimestamp, x) > 3"),
+    ],
+)
+def test_difference_from_an_extreme_time_has_duckdbs_result_or_failure(time_type, condition):
+    tables = LiteralTables(t=(f"id BIGINT; x {time_type}", 10**6, "VALUES (1, NULL)"))
+    view = ClockedTables(tables, f"SELECT id FROM db.t WHERE {condition}")
+    cluster = LocalCluster(view.plan, 1)
+    for text in EXTREME_TIMES[time_type]:
+        tables.database.execute("UPDATE db.t SET x = ?", [text])
+        cluster.apply(view.build_upserts())
+        try:
+            expected_rows = view.compute_expected_rows()
+        except (duckdb.DataError, duckdb.InvalidInputException):
+            assert cluster.errors.describe_blocking(), text
+        else:
+            assert count_view_rows(cluster) == expected_rows, text
