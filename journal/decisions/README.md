@@ -74,8 +74,9 @@ Each has the problem, the options, their figures and the choice.
 ## mysql
 
 - [MySQL: layouts that hold from a known position, and repair for the rest](mysql/binlog-connector.md)
+- [MySQL: the servers' own collation weights](mysql/collation-weights.md)
 - [MySQL: what a change costs](mysql/decoding-cost.md)
-- [MySQL: types and collations](mysql/types-and-collations.md)
+- [MySQL: types and collations](mysql/types-and-collations.md) *(superseded in part)*
 
 ## operations
 

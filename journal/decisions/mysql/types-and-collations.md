@@ -1,5 +1,7 @@
 # MySQL: types and collations
 
+> Superseded in part by [MySQL: the servers' own collation weights](collation-weights.md).
+
 ## One conversion for both paths
 
 The log has binary values and a query has text. Each is brought to one stored form (packed times, member numbers, decimal text, raw bytes), and one function

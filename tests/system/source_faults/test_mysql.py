@@ -23,6 +23,7 @@ QUERY = """SELECT o.id, o.amount, c.rate FROM orders o JOIN currencies c ON c.co
 COLLATION_QUERIES = {
     "ignoring": "SELECT a.id, b.id AS other FROM {0}names a JOIN {0}names b ON a.plain = b.plain",
     "accented": "SELECT a.id, b.id AS other FROM {0}names a JOIN {0}names b ON a.accented = b.accented",
+    "ordered": "SELECT a.id, b.id AS other FROM {0}names a JOIN {0}names b ON a.plain < b.plain",
     "mixed": "SELECT a.id, b.id AS other FROM {0}names a JOIN {0}names b ON a.exact = b.plain",
     "grouped": "SELECT min(id) AS id, count(*) AS other FROM {0}names WHERE exact LIKE '%e%' GROUP BY exact",
 }
@@ -38,6 +39,10 @@ NAMES = [
     "e\u0301",
     "ß",
     "ss",
+    "s",
+    "\u017f",
+    "r",
+    "\ua75b",
     "æ",
     "ae",
     "😀",

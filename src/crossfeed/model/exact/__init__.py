@@ -1,4 +1,4 @@
-"""DuckDB functions with PostgreSQL's exact results, for `numeric` and `json` values that are held as text.
+"""DuckDB functions with a source's exact results, for collations, and for `numeric` and `json` held as text.
 
 All are deterministic, and NULL if an argument is NULL.
 """
@@ -27,6 +27,10 @@ EXACT_FUNCTIONS = {
     "numeric_sqrt": ("numerics", "compute_square_roots", [_TEXT], _TEXT),
     "numeric_sort_key": ("numerics", "build_sort_keys", [_TEXT], _TEXT),
     "unicode_lower": ("strings", "convert_to_lower_case", [_TEXT], _TEXT),
+    "utf8mb4_0900_ai_ci_sort_key": ("collations", "build_0900_ai_keys", [_TEXT], _TEXT),
+    "utf8mb4_0900_as_ci_sort_key": ("collations", "build_0900_as_keys", [_TEXT], _TEXT),
+    "utf8mb4_uca1400_nopad_ai_ci_sort_key": ("collations", "build_uca1400_ai_keys", [_TEXT], _TEXT),
+    "utf8mb4_uca1400_nopad_as_ci_sort_key": ("collations", "build_uca1400_as_keys", [_TEXT], _TEXT),
     "json_member": ("json_values", "extract_members", [_TEXT, _TEXT], _TEXT),
     "json_element": ("json_values", "extract_elements", [_TEXT, _INTEGER], _TEXT),
 }

@@ -9,6 +9,7 @@ import string
 from collections.abc import Sequence
 
 from crossfeed.model.errors import ConfigError
+from crossfeed.model.exact import EXACT_FUNCTIONS
 from crossfeed.model.types import SourceType, quote_literal
 from crossfeed.planner.source_types.numerics import NUMERIC, convert_numerics, convert_to_text
 from crossfeed.planner.source_types.padding import PADDED_CHAR, add_padding, resolve_char_type, strip_padding
@@ -18,12 +19,6 @@ from crossfeed.planner.syntax import build_refusal
 # DuckDB's sort keys agree with ICU's for these locales.
 _LOCALE_PATTERN = re.compile(r"(?:und|en)(?:-[A-Z]{2})?-u-ks-level([12])")
 _LEGACY_LOCALES = {"@colstrength=primary": "und-u-ks-level1", "@colstrength=secondary": "und-u-ks-level2"}
-_MYSQL_COLLATION_PATTERN = re.compile(r"utf8mb4_(?:0900|uca1400_nopad)_(a[is])_ci")
-# ICU equates these with ASCII quotes, and MySQL does not. They become private-use characters.
-_MYSQL_DISTINCT_CHARACTERS = (
-    "\u05f3\u05f4\u2018\u2019\u201a\u201b\u201c\u201d\u201e\u201f\u2e42\u301d\u301e\u301f"
-)
-_MYSQL_REPLACEMENTS = "".join(chr(0x10FF00 + index) for index in range(len(_MYSQL_DISTINCT_CHARACTERS)))
 BINARY_COLLATION = SourceType("collated", "C")
 ENUM_ORDER_FUNCTION = "enum_code"
 COLLATION_HINT = 'Write COLLATE "C" after the column to use its bytes, as in lower(name COLLATE "C").'
@@ -139,9 +134,8 @@ def _build_key(builder: TermBuilder, term: Term, source_type: SourceType, is_ord
     value = "element" if is_list else "$1"
     if source_type.kind == "citext":
         key = format_lower(source_type, value)
-    elif source_type.kind == "collated" and (match := _MYSQL_COLLATION_PATTERN.fullmatch(source_type.name)):
-        text = f"translate({value}, '{_MYSQL_DISTINCT_CHARACTERS}', '{_MYSQL_REPLACEMENTS}')"
-        key = f"icu_sort_key({text}, 'und-u-ks-level{1 if match[1] == 'ai' else 2}')"
+    elif source_type.kind == "collated" and f"{source_type.name}_sort_key" in EXACT_FUNCTIONS:
+        key = f"{source_type.name}_sort_key({value})"
     elif source_type.kind == "collated":
         match = _LOCALE_PATTERN.fullmatch(_LEGACY_LOCALES.get(source_type.name.lower(), source_type.name))
         if not match:
