@@ -25,6 +25,7 @@ from crossfeed.sources.mysql.log.reader import MAX_BATCH_SIZE, BinlogReader, Bou
 from crossfeed.sources.mysql.log.table_log import TableLog, TableStates
 from crossfeed.sources.mysql.reads.backfill import format_ranges, open_table, plan_bounds
 from crossfeed.sources.mysql.reads.checksums import MySqlChecksums
+from crossfeed.sources.mysql.reads.filters import format_predicate
 from crossfeed.sources.mysql.reads.results import read_rows
 from crossfeed.sources.mysql.server import fetch_head, fetch_settings
 from crossfeed.sources.reads import Chunk
@@ -85,10 +86,8 @@ class MySqlSession(SourceSession):
 
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
         with open_table(self._pool, table) as (connection, layout):
-            parts = [
-                table.arrow_schema.empty_table(),
-                *read_rows(connection, table, layout, descriptor.decode()),
-            ]
+            condition = f"{descriptor.decode()} AND {format_predicate(table, layout)}"
+            parts = [table.arrow_schema.empty_table(), *read_rows(connection, table, layout, condition)]
             return Chunk(pa.concat_tables(parts), (self._generation, fetch_head(connection).offset))
 
     def create_checksums(self, table: TableSchema, start: Checkpoint) -> TableChecksums:

@@ -3,6 +3,8 @@
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 
+from msgspec.structs import replace
+
 from crossfeed.config.sources import MySqlConfig
 from crossfeed.model.errors import ProblemList
 from crossfeed.model.positions import Checkpoint, Position
@@ -17,6 +19,7 @@ from crossfeed.sources.mysql.log.gtids import parse_gtid_set
 from crossfeed.sources.mysql.log.reader import BinlogReader, Boundary
 from crossfeed.sources.mysql.log.table_log import TableLog, TableStates
 from crossfeed.sources.mysql.reads.checksums import MySqlChecksums
+from crossfeed.sources.mysql.reads.filters import estimate_selectivity
 from crossfeed.sources.mysql.session import MySqlSession
 from crossfeed.sources.mysql.warm_up import compile_kernels
 from crossfeed.sources.reads import DEFAULT_CHUNK_ROW_COUNT
@@ -57,7 +60,13 @@ class MySqlSource(Source[MySqlConfig]):
     def profile_table(self, table: TableSchema) -> TableProfile:
         with self._connect() as connection:
             row_count, row_size = catalog.fetch_size(connection, table.name)
-        return TableProfile(row_size=row_size) if row_count > 1000 else TableProfile()
+            profile = TableProfile(row_size=row_size) if row_count > 1000 and row_size else TableProfile()
+            if not table.predicate:
+                return profile
+            with catalog.lock_definition(connection, table.name):
+                layout = catalog.fetch_layout(connection, table.name, logs_cascades=True)
+                catalog.check_layout(self.context, layout, table)
+                return replace(profile, selectivity=estimate_selectivity(connection, table, layout))
 
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
         problems = ProblemList()

@@ -23,6 +23,7 @@ from crossfeed.sources.checksums import AddRows, TableChecksums, count_preceding
 from crossfeed.sources.hash_inputs import SUM_BITS, evaluate_expression, join_bytes
 from crossfeed.sources.mysql.connection import ConnectionPool, quote_name
 from crossfeed.sources.mysql.reads.backfill import format_ranges, open_table, plan_bounds
+from crossfeed.sources.mysql.reads.filters import format_predicate
 from crossfeed.sources.mysql.reads.results import read_fields, read_rows
 from crossfeed.sources.mysql.values.decoding import format_selection
 from crossfeed.sources.mysql.values.types import ColumnType, FieldType
@@ -39,6 +40,7 @@ class MySqlChecksums(TableChecksums):
         self._pool, self._table, self._salt = pool, table, secrets.token_hex(4)
         with open_table(pool, table) as (connection, layout):
             self._types = {name: layout.get_type(name) for name in table.value_names}
+            self._filter = format_predicate(table, layout)
             self._has_integer_key = self._types[table.primary_key[0]].kind == "integer"
             bounds = plan_bounds(connection, table, layout, range_row_count) if self._has_integer_key else []
         first_values = sorted({int(bound[0]) for bound in bounds})
@@ -58,7 +60,7 @@ class MySqlChecksums(TableChecksums):
         return self._compute_hashes(rows, self._table.value_names)
 
     def fetch_differing_buckets(self, range_index: int, sums: Hashes, add_rows: AddRows) -> Mask:
-        table, condition = self._table, self._ranges[range_index]
+        table, condition = self._table, f"{self._ranges[range_index]} AND {self._filter}"
         bucket = f"{self._format_hash(table.primary_key)} % {len(sums)}"
         query = (
             f"SELECT {bucket}, sum({self._format_hash(table.value_names)}) % {1 << SUM_BITS} "
