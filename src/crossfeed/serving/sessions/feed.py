@@ -177,7 +177,7 @@ class ChangeFeed:
             yield from self._subtract_locally(self._reader, old, new)
             return
         for _ in range(_MAX_REPLICA_ATTEMPT_COUNT):
-            tables = sum_weights(self._gather_sides(old, new), self._context.database, self._cancellation)
+            tables = self._sum_weights(self._gather_sides(old, new))
             try:
                 first = next(tables, None)
             except SnapshotLostError:
@@ -218,7 +218,12 @@ class ChangeFeed:
             for state, table, weight in ((old, removed, -1), (new, added, 1))
             if table.fact.segments
         ]
-        yield from sum_weights(chain(*sides), self._context.database, self._cancellation)
+        yield from self._sum_weights(chain(*sides))
+
+    def _sum_weights(self, parts: Iterator[pa.Table]) -> Tables:
+        return sum_weights(
+            parts, self._context.database.cache_directory, self._cancellation.raise_if_canceled
+        )
 
     def _read_rows(self, reader: SnapshotReader, state: ViewState, weight: int) -> Tables:
         reader.transaction.adopt_snapshot({self._name: state})

@@ -2,62 +2,112 @@
 
 Rows are compared by their wire values. So two values that SQL takes for equal, such as 1.0 and 1.00, stay
 apart, and a row that a merge of segments has only moved cancels out.
+
+Rows that exceed one buffer are partitioned by hash in a temporary file, and each partition is summed in the
+same way. A buffer has at least two tables and adds one to each partition, so the recursion always ends.
 """
 
-from collections.abc import Generator, Iterable
-from contextlib import ExitStack
-from itertools import chain
+from collections.abc import Callable, Generator, Iterable, Iterator
+from contextlib import closing
+from itertools import chain, islice
+from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
-from crossfeed.serving.admission import Cancellation
+from crossfeed.columnar.arrays import find_representatives, get_arrays
+from crossfeed.columnar.hashing import assign_group_ids_by_hash, hash_columns
 from crossfeed.serving.errors import translate_query_errors
-from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.store.instance import create_spill_directory
-from crossfeed.serving.wire.chunks import CHUNK_BYTES, VECTOR_ROW_COUNT, read_chunk
+from crossfeed.serving.wire.chunks import CHUNK_BYTES
 from crossfeed.storage.temporary_files import open_temporary_file
 
 WEIGHT = "weight"
 MAX_MEMORY_BYTES = 8 * CHUNK_BYTES
+_PARTITION_BITS = 4
+_PARTITION_COUNT = 2**_PARTITION_BITS
 
 Tables = Generator[pa.Table, None, None]
 
 
-def sum_weights(parts: Iterable[pa.Table], database: QueryDatabase, cancellation: Cancellation) -> Tables:
-    """Read all of `parts`, and then yield the rows whose `WEIGHT` is not 0, with the negative ones first."""
-    tables, byte_count, remaining = [], 0, iter(parts)
-    for table in remaining:
-        tables.append(table)
-        if (byte_count := byte_count + table.nbytes) > MAX_MEMORY_BYTES:
-            yield from _sum_spilled_weights(chain(tables, remaining), table.schema, database, cancellation)
+def sum_weights(parts: Iterable[pa.Table], directory: Path, check_canceled: Callable[[], None]) -> Tables:
+    """Read all of `parts`, and then yield the rows whose `WEIGHT` is not 0, with the negative ones first.
+
+    Up to `MAX_MEMORY_BYTES` give one table. More rows need temporary files in `directory`.
+    """
+    with translate_query_errors(), closing(_sum_partitions(parts, directory, check_canceled, 0)) as sums:
+        if len(tables := list(islice(sums, 2))) < 2:
+            yield from (table.take(np.argsort(_get_weights(table) > 0, kind="stable")) for table in tables)
             return
-    if tables:
-        table, names = pa.concat_tables(tables), tables[0].column_names[:-1]
-        sums = table.group_by(names, use_threads=False).aggregate([(WEIGHT, "sum")])
-        sums = sums.select([*names, f"{WEIGHT}_sum"]).rename_columns(table.column_names)
-        yield sums.filter(pc.not_equal(sums[WEIGHT], 0)).sort_by(WEIGHT)
+        with open_temporary_file(directory) as file:
+            with pa.ipc.new_stream(file, tables[0].schema) as writer:
+                for table in chain(tables, sums):
+                    is_added = _get_weights(table) > 0
+                    writer.write_table(table.take(np.flatnonzero(is_added)))
+                    yield table.take(np.flatnonzero(~is_added))
+            file.seek(0)
+            yield from (pa.table(batch) for batch in pa.ipc.open_stream(file))
 
 
-def _sum_spilled_weights(
-    parts: Iterable[pa.Table], schema: pa.Schema, database: QueryDatabase, cancellation: Cancellation
+def _sum_partitions(
+    parts: Iterable[pa.Table], directory: Path, check_canceled: Callable[[], None], depth: int
 ) -> Tables:
-    create_spill_directory(database.cache_directory)
-    with ExitStack() as stack:
-        file = stack.enter_context(open_temporary_file(database.cache_directory))
-        with translate_query_errors(), pa.ipc.new_stream(file, schema) as writer:
-            for table in parts:
-                writer.write_table(table)
-        file.seek(0)
-        cursor = stack.enter_context(database.open_query_cursor())
-        with cancellation.allow_interrupt(cursor.interrupt), translate_query_errors():
-            cursor.register("changes", pa.ipc.open_stream(file))
-            reader = cursor.sql(
-                f"SELECT * EXCLUDE ({WEIGHT}), sum({WEIGHT})::BIGINT AS total FROM temp.changes "
-                "GROUP BY ALL HAVING total <> 0 ORDER BY total > 0"
-            ).to_arrow_reader(VECTOR_ROW_COUNT)
-        is_last = False
-        while not is_last:
-            with cancellation.allow_interrupt(cursor.interrupt), translate_query_errors():
-                batches, is_last = read_chunk(reader)
-            yield pa.Table.from_batches(batches, reader.schema).rename_columns(schema.names).cast(schema)
+    """Yield the sums, with each distinct row in only one table."""
+    buffers = map(_sum_buffer, _collect_buffers(parts))
+    if len(tables := list(islice(buffers, 2))) < 2:
+        yield from tables
+        return
+    create_spill_directory(directory)
+    with open_temporary_file(directory) as file:
+        with pa.ipc.new_file(file, tables[0].schema) as writer:
+            for table in chain(tables, buffers):
+                check_canceled()
+                for batch in _partition_rows(table, depth):
+                    writer.write_batch(batch)
+        del tables, table, batch
+        reader = pa.ipc.open_file(file)
+        for partition in range(_PARTITION_COUNT):
+            check_canceled()
+            indexes = range(partition, reader.num_record_batches, _PARTITION_COUNT)
+            stored_parts = (pa.table(reader.get_batch(index)) for index in indexes)
+            yield from _sum_partitions(stored_parts, directory, check_canceled, depth + 1)
+
+
+def _collect_buffers(parts: Iterable[pa.Table]) -> Iterator[pa.Table]:
+    tables, byte_count = [], 0
+    for table in filter(len, parts):
+        tables.append(table)
+        if (byte_count := byte_count + table.nbytes) > MAX_MEMORY_BYTES and len(tables) > 1:
+            buffer, tables, byte_count = pa.concat_tables(tables).combine_chunks(), [], 0
+            yield buffer
+    if tables:
+        yield pa.concat_tables(tables).combine_chunks()
+
+
+def _sum_buffer(table: pa.Table) -> pa.Table:
+    group_ids, group_count = assign_group_ids_by_hash(_get_cells(table))
+    if group_count == len(table):
+        return table
+    sums = np.zeros(group_count, np.int64)
+    np.add.at(sums, group_ids, _get_weights(table))
+    rows = table.take(find_representatives(group_ids, group_count)[sums != 0])
+    return rows.set_column(table.num_columns - 1, WEIGHT, pa.array(sums[sums != 0]))
+
+
+def _partition_rows(table: pa.Table, depth: int) -> Iterator[pa.RecordBatch]:
+    """Each `depth` has its own bits of the hash, from the top, since `_sum_buffer` uses the bottom ones."""
+    cells = _get_cells(table)
+    # In one call of `hash_columns`, a NULL would discard the earlier columns.
+    hashes = hash_columns([pa.array(hash_columns([column])) for column in cells])
+    hashes <<= np.uint64(depth * _PARTITION_BITS % 64)
+    partitions = (hashes >> np.uint64(64 - _PARTITION_BITS)).astype(np.uint8)
+    batch = pa.record_batch([*cells, _get_weights(table)], schema=table.schema)
+    return (batch.take(np.flatnonzero(partitions == number)) for number in range(_PARTITION_COUNT))
+
+
+def _get_cells(table: pa.Table) -> list[pa.Array]:
+    return get_arrays(table, table.column_names[:-1])
+
+
+def _get_weights(table: pa.Table) -> np.ndarray:
+    return table[WEIGHT].to_numpy()
