@@ -15,6 +15,7 @@ from crossfeed.model.stored_view import StoredView
 from crossfeed.model.types import get_arrow_type, get_carried_type
 from crossfeed.serving.errors import SqlError
 from crossfeed.serving.scan_requests import Call, Value
+from crossfeed.serving.sql.values.time_zones import get_duckdb_zone
 
 ResultT = TypeVar("ResultT")
 
@@ -34,7 +35,7 @@ class CursorPool:
         try:
             cursor = self._idle_cursors[time_zone].pop()
         except IndexError:
-            cursor = self._open_cursor().execute("SET SESSION TimeZone = $1", [time_zone])
+            cursor = self._open_cursor().execute("SET SESSION TimeZone = $1", [get_duckdb_zone(time_zone)])
         try:
             yield cursor
         finally:

@@ -34,6 +34,7 @@ from crossfeed.serving.sql.access import (
     build_undefined_table_error,
 )
 from crossfeed.serving.sql.settings import SessionSettings
+from crossfeed.serving.sql.values.time_zones import get_duckdb_zone
 from crossfeed.serving.store.view_state import SnapshotConfirmation, SnapshotScope, ViewStates
 from crossfeed.serving.wire.results import RowStream
 from crossfeed.serving.wire.startup import Login
@@ -222,7 +223,7 @@ class ReadTransaction:
                 self.cursor.execute(f"SET VARIABLE {name} = $1", [value])
                 self._variables[name] = value
         if (time_zone := self._settings.get_value("timezone")) != self.time_zone:
-            self.cursor.execute("SET SESSION TimeZone = $1", [time_zone])
+            self.cursor.execute("SET SESSION TimeZone = $1", [get_duckdb_zone(time_zone)])
             self.time_zone = time_zone
 
 

@@ -10,6 +10,7 @@ import pytz
 
 from crossfeed.config.gateway import Dialect, GatewayConfig
 from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sql.values.time_zones import MINUTE_OFFSET_PATTERN
 from crossfeed.serving.wire.startup import Login
 
 _MILLISECONDS_PER_UNIT = {"": 1, "ms": 1, "s": 1000, "min": 60_000, "h": 3_600_000, "d": 86_400_000}
@@ -104,9 +105,14 @@ def _normalize_time_zone(value: str) -> str:
     name = value.lower()
     if match := re.fullmatch(r"interval ([+-]?\d\d?)(:00){0,2}( hours?)?", name):
         name = match[1]
+    elif match := re.fullmatch(r"interval ([+-]?)(\d\d?):(\d\d)(:00)?", name):
+        offset = f"{int(match[2]):02}:{match[3]}"
+        name = f"<-{offset}>+{offset}" if match[1] == "-" else f"<+{offset}>-{offset}"
     if match := re.fullmatch(r"(gmt|utc|<[+-]\d\d(?::?00)?>)?([+-]?\d\d?)(:00)?", name):
         # As in PostgreSQL, a bare number counts hours east of Greenwich, and the POSIX forms count west.
         name = f"etc/gmt{int(match[2]) * (1 if match[1] or match[3] else -1):+d}"
+    elif MINUTE_OFFSET_PATTERN.fullmatch(name):
+        return name
     if name not in _TIME_ZONES:
         raise _build_value_error("TimeZone", value, "use an IANA name, such as Europe/Lisbon")
     return _TIME_ZONES[name]

@@ -52,7 +52,7 @@ def check_in_zone(reference, gateway, zone, queries):
     assert not [str(item) for item in comparisons if item.verdict is not Verdict.EQUAL]
 
 
-@pytest.mark.parametrize("zone", ZONES)
+@pytest.mark.parametrize("zone", [*ZONES, "<+05:30>-05:30"])
 def test_session_zone(reference, gateway, zone):
     queries = [f"SELECT ts, {expressions} FROM moments" for expressions in EXPRESSIONS]
     queries += [
@@ -61,6 +61,24 @@ def test_session_zone(reference, gateway, zone):
         "UNION ALL SELECT 'infinity') s(x)",
     ]
     check_in_zone(reference, gateway, zone, queries)
+
+
+@pytest.mark.parametrize(
+    "value", ["INTERVAL '+05:45' HOUR TO MINUTE", "INTERVAL '-0:30'", "'+05:30'", "'-3:30'"]
+)
+def test_offset_with_minutes(reference, gateway, value):
+    outputs = "tz, tz::date, to_char(tz, 'HH24:MI TZ OF'), tz > '2027-03-14 05:00'"
+    with reference.connect() as expected, gateway.connect() as actual:
+        for connection in (expected, actual):
+            connection.execute(f"SET TIME ZONE {value}")
+        for sql in ("SHOW TimeZone", f"SELECT {outputs} FROM moments WHERE ts > '2027-01-01'"):
+            assert (comparison := compare_query(expected, actual, sql)).verdict is Verdict.EQUAL, comparison
+
+
+@pytest.mark.parametrize("zone", ["UTC", "Asia/Dubai", "<+05:30>-05:30"])
+def test_offset_that_is_an_abbreviation_of_the_session_zone(reference, gateway, zone):
+    outputs = "tz AT TIME ZONE '+04', ts AT TIME ZONE '+04', tz AT TIME ZONE '+05:30'"
+    check_in_zone(reference, gateway, zone, [f"SELECT {outputs} FROM moments WHERE ts > '2027-01-01'"])
 
 
 @pytest.mark.parametrize("zone", ZONES[:-1])

@@ -22,7 +22,7 @@ INFINITY_ERROR = build_error("this function is not supported for an infinite dat
 _RANGE_ERROR = build_error("date or timestamp out of range", "22008")
 _MIN_DATE, _MAX_DATE = "4714-11-24 (BC)", "5874897-12-31"
 _MOMENT_TYPES = ("date", "timestamp", "timestamptz")
-# Hours east of UTC. The session's own zone may give an abbreviation another meaning.
+# Hours east of UTC. The session's own zone may give an abbreviation, also one such as +04, another meaning.
 _ZONE_ABBREVIATIONS = {
     **{"est": -5, "edt": -4, "cst": -6, "cdt": -5, "mst": -7, "mdt": -6, "pst": -8, "pdt": -7},
     **{"cet": 1, "cest": 2, "jst": 9},
@@ -122,7 +122,7 @@ def _translate_time_zone(call: Call, zone: Expression, moment: Expression) -> st
         return format_sql(instant if moment.type.name == "timestamp" else local_time, moment.sql)
     if name in _ZONE_ABBREVIATIONS and is_utc(call.time_zone):
         minutes = _ZONE_ABBREVIATIONS[name] * 60
-    elif match := _POSIX_OFFSET.fullmatch(name):
+    elif (match := _POSIX_OFFSET.fullmatch(name)) and (name[0].isalpha() or is_utc(call.time_zone)):
         minutes = (int(match[2]) * 60 + int(match[3] or 0)) * (-1 if match[1] == "+" else 1)
     else:
         return None

@@ -3,6 +3,7 @@
 The two are released separately, and DuckDB's also lacks some old and some irregular transitions.
 """
 
+import re
 from typing import NamedTuple
 
 import duckdb
@@ -14,6 +15,9 @@ from crossfeed.serving.sql.values.catalog import RunQuery
 
 OFFSET_FUNCTION = "crossfeed_zone_offset"
 """Takes a zone, whether the time is local, and the time's microseconds. Returns microseconds east of UTC."""
+
+MINUTE_OFFSET_PATTERN = re.compile(r"(?:<[+-]\d\d:?\d\d>)?([+-]?)(0?\d|1[0-4]):([0-5]\d)")
+"""A POSIX zone with one offset, which counts hours and minutes west of Greenwich."""
 
 _DAY_SECONDS = 86_400
 _CYCLE_SECONDS = 146_097 * _DAY_SECONDS
@@ -46,6 +50,13 @@ _rules_by_zone: dict[str, ZoneRules] = {}
 
 def is_utc(time_zone: str) -> bool:
     return time_zone.lower().removeprefix("etc/") in ("utc", "gmt")
+
+
+def get_duckdb_zone(time_zone: str) -> str:
+    """Return DuckDB's name for a session's `time_zone`. Its offsets count east of Greenwich."""
+    if match := MINUTE_OFFSET_PATTERN.fullmatch(time_zone):
+        return f"GMT{'+' if match[1] == '-' else '-'}{int(match[2]):02}:{match[3]}"
+    return time_zone
 
 
 def has_other_rules(zone: str, run_query: RunQuery) -> bool:
@@ -88,7 +99,8 @@ def _fetch_rules(zone: str, run_query: RunQuery) -> ZoneRules:
 
     def fetch_offsets(seconds: np.ndarray) -> np.ndarray:
         # The colon keeps a name such as CET from being read as an abbreviation.
-        local_time = f"pg_catalog.timezone({quote_literal(':' + zone)}, pg_catalog.to_timestamp(second))"
+        name = zone if MINUTE_OFFSET_PATTERN.fullmatch(zone) else f":{zone}"
+        local_time = f"pg_catalog.timezone({quote_literal(name)}, pg_catalog.to_timestamp(second))"
         [(text,)] = run_query(
             f"SELECT ARRAY(SELECT pg_catalog.date_part('epoch', {local_time})::int8 - second "
             f"FROM pg_catalog.unnest('{{{','.join(map(str, seconds.tolist()))}}}'::int8[]) second)"
@@ -109,7 +121,7 @@ def _fetch_rules(zone: str, run_query: RunQuery) -> ZoneRules:
     indexes = np.flatnonzero(np.diff(offsets)) + 1
     rules = ZoneRules(samples[indexes], np.append(offsets[0], offsets[indexes]), False)
     table = pa.table({"second": samples, "expected": offsets})
-    local_time = f"timezone({quote_literal(zone)}, make_timestamptz(second * 1000000))"
+    local_time = f"timezone({quote_literal(get_duckdb_zone(zone))}, make_timestamptz(second * 1000000))"
     with duckdb.connect(config={"threads": 1}) as connection:
         differences = connection.from_arrow(table).filter(
             f"epoch_us({local_time}) <> (second + expected) * 1000000"
