@@ -54,6 +54,11 @@ def find_references(view_name: str, view_sql: Mapping[str, str]) -> References:
     return References("\n".join(lines), tables, frozenset(summaries))
 
 
+def list_views(view_name: str, view_sql: Mapping[str, str]) -> list[str]:
+    """Return the keys of `parse_views`, from cached summaries."""
+    return list(_walk_views(view_name, view_sql, _summarize_query))
+
+
 def parse_views(view_name: str, view_sql: Mapping[str, str], sandbox: Sandbox) -> dict[str, Node]:
     """Return the checked queries of `view_name` and of every view that it reads, in dependency order.
 

@@ -3,10 +3,12 @@
 import msgspec
 import pytest
 
+from crossfeed.engine.relations.layout import build_stored_view
 from crossfeed.model.clock import CLOCK_DESCRIPTION
 from crossfeed.model.dialects import PostgresSql
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.operations import Threshold
+from crossfeed.model.schema import Column
 from crossfeed.planner.planner import plan_view
 from crossfeed.planner.references import find_references
 from tests.engine.literal_tables import LiteralTables, count_view_rows
@@ -121,3 +123,17 @@ def test_reader_compares_a_varchar_output_with_char_as_postgres_does(value, expe
     cluster = LocalCluster(plan_view("report", view_sql, create_describer([table])), 1)
     tables.upsert_tables(cluster)
     assert count_view_rows(cluster) == {(expected,): 1}
+
+
+def test_reader_is_planned_with_the_current_columns_of_its_lower_view():
+    def plan_output_type(column_type, lower_sql):
+        schema = msgspec.structs.replace(TABLES[0].schema, columns=(*key_columns, Column("x", column_type)))
+        describe_table = create_describer([msgspec.structs.replace(TABLES[0], schema=schema)])
+        views = {"report": PostgresSql("SELECT x / 2 AS half FROM middle"), "middle": "FROM lower_view"}
+        views["lower_view"] = lower_sql.replace("TABLE", f"{schema.source}.{schema.name}")
+        return build_stored_view(plan_view("report", views, describe_table)).columns[0].type
+
+    key_columns = [item for item in TABLES[0].schema.columns if item.name in TABLES[0].schema.primary_key]
+    assert plan_output_type("BIGINT", "SELECT x FROM TABLE") == "BIGINT"
+    assert plan_output_type("DOUBLE", "SELECT x FROM TABLE") == "DOUBLE"
+    assert plan_output_type("DOUBLE", "SELECT x::INTEGER AS x FROM TABLE") == "INTEGER"
