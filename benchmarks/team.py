@@ -43,20 +43,24 @@ def read_versions(shop, subscription):
 
 
 def measure_throughput(shop):
-    def time_version(label, versions):
+    def time_version(label, versions, expected_count):
         started_at = time.monotonic()
         version, row_count = next(versions)
         seconds = time.monotonic() - started_at
+        assert row_count == expected_count
         print(
             f"{label}: {row_count:,} rows in {seconds:.2f} s, {row_count / seconds:,.0f} a second", flush=True
         )
         return version
 
+    sql = "SELECT count(*), 2 * count(*) FILTER (WHERE customer_id % 3 = 1) FROM orders"
+    [(order_count, change_count)] = shop.execute(sql)
     for attempt in range(3):
-        version = time_version("first rows", versions := read_versions(shop, "SUBSCRIBE sales"))
+        version = time_version("first rows", versions := read_versions(shop, "SUBSCRIBE sales"), order_count)
         shop.execute(f"UPDATE customers SET region = 'r{attempt}' WHERE id % 3 = 1")
-        time_version("fan-out, from the commit", versions)
-        time_version("resumption over the fan-out", read_versions(shop, f"SUBSCRIBE sales AFTER {version}"))
+        time_version("fan-out, from the commit", versions, change_count)
+        versions = read_versions(shop, f"SUBSCRIBE sales AFTER {version}")
+        time_version("resumption over the fan-out", versions, change_count)
 
 
 def measure_latencies(shop):

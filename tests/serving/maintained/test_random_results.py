@@ -148,8 +148,8 @@ def test_delta_turns_the_rows_of_one_version_into_those_of_another(context, pool
         change_table(table, generator)
         history.append((table.version, table.read_expected()))
         for (old, old_rows), (new, new_rows) in (history[-2:], generator.sample(history, 2)):
-            delta = compute_delta(old, new)
-            assert old_rows + read_subset(new, delta.added) == new_rows + read_subset(old, delta.removed)
+            for delta in (compute_delta(old, new), compute_delta(old, new, max_slot_share=1)):
+                assert old_rows + read_subset(new, delta.added) == new_rows + read_subset(old, delta.removed)
 
 
 @pytest.mark.parametrize("seed", range(6))

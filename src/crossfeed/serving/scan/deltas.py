@@ -41,11 +41,24 @@ class SignedDelta(NamedTuple):
     added: RowSubset
 
 
+class MarkedRows:
+    """A bitmap of rows in up to `block_count` blocks of `version`. A block without any has page 0."""
+
+    def __init__(self, version: TableVersion, block_count: int) -> None:
+        self.page_table = np.zeros(len(version.fact.deleted_rows.page_table), np.int32)
+        self.pages = np.empty((block_count + 1, _PAGE_WORD_COUNT), np.int64)
+        self.pages[0], self._page_count = 0, 1
+
+    def mark_rows(self, addresses: Indexes) -> None:
+        self._page_count = _set_bits(addresses, self.page_table, self.pages, self._page_count)
+
+
 def compute_delta(
     old: TableVersion,
     new: TableVersion,
     columns: Collection[InputColumn] | None = None,
     selections: tuple[BlockSelection, BlockSelection] | None = None,
+    max_slot_share: float = _MAX_CHANGED_SLOT_SHARE,
 ) -> SignedDelta:
     """Return the delta from `old` to `new`.
 
@@ -53,12 +66,13 @@ def compute_delta(
         columns: Changes to other columns of the dimensions are ignored. By default, none is.
         selections: Limits the delta to these blocks of `old` and of `new`. Each must have all of its
             version's fact rows that pass one condition on the fact's columns.
+        max_slot_share: If more of a dimension's slots have changed, both subsets get all rows.
     """
     old_selection, new_selection = selections or [
         BlockSelection.from_segments(version.fact.segments) for version in (old, new)
     ]
     shared_segments = set(old.fact.segments).intersection(new.fact.segments)
-    rebound = [np.empty(0, np.int64)]
+    rebound = MarkedRows(new, len(new_selection.blocks))
     for index, dimension in enumerate(new.view.dimensions):
         column_indexes = [
             column_index
@@ -68,18 +82,18 @@ def compute_delta(
         slots = find_changed_slots(
             old.dimensions[index], new.dimensions[index], column_indexes, dimension.kind == "inner"
         )
-        if len(slots) > _MAX_CHANGED_SLOT_SHARE * len(new.dimensions[index].slot_keys[0]):
+        if len(slots) > max_slot_share * len(new.dimensions[index].slot_keys[0]):
             shared_segments.clear()
         elif len(slots) and shared_segments:
             is_shared = _mark_segments(shared_segments, new)[new_selection.blocks // BLOCKS_PER_SEGMENT]
             try:
-                rebound += find_slot_rows(new, new_selection.filter_blocks(is_shared), index, slots)
+                for addresses in find_slot_rows(new, new_selection.filter_blocks(is_shared), index, slots):
+                    rebound.mark_rows(addresses)
             except UnsupportedError:
                 shared_segments.clear()
-    addresses = np.sort(np.concatenate(rebound))
     return SignedDelta(
-        _subtract_rows(old, new, old_selection, _mark_segments(shared_segments, old), addresses),
-        _subtract_rows(new, old, new_selection, _mark_segments(shared_segments, new), addresses),
+        _subtract_rows(old, new, old_selection, _mark_segments(shared_segments, old), rebound),
+        _subtract_rows(new, old, new_selection, _mark_segments(shared_segments, new), rebound),
     )
 
 
@@ -141,9 +155,9 @@ def _subtract_rows(
     other: TableVersion,
     selection: BlockSelection,
     is_shared: np.ndarray,
-    addresses: Indexes,
+    rebound: MarkedRows,
 ) -> RowSubset:
-    """Return the live rows of `selection` that `other` lacks, or that are among the sorted `addresses`."""
+    """Return the live rows of `selection` that `other` lacks, or that are in `rebound`."""
     own_rows, other_rows = version.fact.deleted_rows, other.fact.deleted_rows
     page_table = np.zeros(len(own_rows.page_table), np.int32)
     pages = np.empty((len(selection.blocks) + 2, _PAGE_WORD_COUNT), np.int64)
@@ -151,7 +165,7 @@ def _subtract_rows(
     _subtract_pages(
         selection.blocks,
         is_shared,
-        addresses,
+        (rebound.page_table, rebound.pages),
         (own_rows.page_table, own_rows.pages.view(np.int64)),
         (other_rows.page_table, other_rows.pages.view(np.int64)),
         (page_table, pages),
@@ -162,10 +176,22 @@ def _subtract_rows(
 
 
 @numba.njit(cache=True, nogil=True)
+def _set_bits(addresses: np.ndarray, page_table: np.ndarray, pages: np.ndarray, page_count: int) -> int:
+    """Return the new `page_count`."""
+    for address in addresses:
+        block, row = divmod(address, BLOCK_ROW_COUNT)
+        if page_table[block] == 0:
+            pages[page_count], page_table[block] = 0, page_count
+            page_count += 1
+        pages[page_table[block], row >> 6] |= 1 << (row & 63)
+    return page_count
+
+
+@numba.njit(cache=True, nogil=True)
 def _subtract_pages(
     blocks: np.ndarray,
     is_shared: np.ndarray,
-    addresses: np.ndarray,
+    rebound: tuple[np.ndarray, np.ndarray],
     own: tuple[np.ndarray, np.ndarray],
     other: tuple[np.ndarray, np.ndarray],
     result: tuple[np.ndarray, np.ndarray],
@@ -173,24 +199,16 @@ def _subtract_pages(
 ) -> None:
     """Each pair is a page table and its pages. `row_counts` gets a bound on the rows of each of `blocks`."""
     page_table, pages = result
-    pages[0], page_count, next_index = 0, 1, 0
+    pages[0], page_count = 0, 1
     has_one_heap = own[1].ctypes.data == other[1].ctypes.data
     for index, block in enumerate(blocks):
-        while next_index < len(addresses) and addresses[next_index] < block * BLOCK_ROW_COUNT:
-            next_index += 1
-        end = (block + 1) * BLOCK_ROW_COUNT
-        has_addresses = next_index < len(addresses) and addresses[next_index] < end
         own_page, row_count = own[0][block], 0
         if is_shared[block // BLOCKS_PER_SEGMENT]:
-            other_page = other[0][block]
-            if own_page == other_page and (has_one_heap or own_page == 0) and not has_addresses:
+            other_page, rebound_page = other[0][block], rebound[0][block]
+            if own_page == other_page and (has_one_heap or own_page == 0) and rebound_page == 0:
                 continue
             for word in range(_PAGE_WORD_COUNT):
-                pages[page_count, word] = ~other[1][other_page, word]
-            while next_index < len(addresses) and addresses[next_index] < end:
-                row = addresses[next_index] % BLOCK_ROW_COUNT
-                pages[page_count, row >> 6] &= ~(1 << (row & 63))
-                next_index += 1
+                pages[page_count, word] = ~(other[1][other_page, word] | rebound[1][rebound_page, word])
         elif own_page == 0:
             row_counts[index] = BLOCK_ROW_COUNT
             continue

@@ -60,7 +60,7 @@ def subtract_versions(old: TableVersion, new: TableVersion) -> tuple[TableVersio
     """Return `old` without `new`, and `new` without `old`. Versions of different tables share no rows."""
     if old.results is None or old.results is not new.results or old.view != new.view:
         return old, new
-    delta = compute_delta(old, new)
+    delta = compute_delta(old, new, max_slot_share=1)  # Finding a row costs far less than canceling it.
     return _restrict_version(old, delta.removed), _restrict_version(new, delta.added)
 
 

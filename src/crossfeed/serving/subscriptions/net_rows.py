@@ -3,13 +3,13 @@
 Rows are compared by their wire values. So two values that SQL takes for equal, such as 1.0 and 1.00, stay
 apart, and a row that a merge of segments has only moved cancels out.
 
-Rows that exceed one buffer are partitioned by hash in a temporary file, and each partition is summed in the
-same way. A buffer has at least two tables and adds one to each partition, so the recursion always ends.
+Rows beyond `MAX_MEMORY_BYTES` are partitioned by hash in a temporary file, one buffer at a time, and each
+partition is summed in the same way. A buffer merges at least two tables into one, so the recursion ends.
 """
 
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing
-from itertools import chain, islice
+from itertools import chain, islice, pairwise
 from pathlib import Path
 
 import numpy as np
@@ -24,6 +24,7 @@ from crossfeed.storage.temporary_files import open_temporary_file
 
 WEIGHT = "weight"
 MAX_MEMORY_BYTES = 8 * CHUNK_BYTES
+_BUFFER_COUNT = 8
 _PARTITION_BITS = 4
 _PARTITION_COUNT = 2**_PARTITION_BITS
 
@@ -53,16 +54,20 @@ def _sum_partitions(
     parts: Iterable[pa.Table], directory: Path, check_canceled: Callable[[], None], depth: int
 ) -> Tables:
     """Yield the sums, with each distinct row in only one table."""
-    buffers = map(_sum_buffer, _collect_buffers(parts))
-    if len(tables := list(islice(buffers, 2))) < 2:
-        yield from tables
+    tables, byte_count, remaining = [], 0, _collect_buffers(parts)
+    for table in remaining:
+        tables.append(table)
+        if (byte_count := byte_count + table.nbytes) > MAX_MEMORY_BYTES and len(tables) > 1:
+            break
+    else:
+        yield from [_sum_buffer(pa.concat_tables(tables))] if tables else ()
         return
     create_spill_directory(directory)
     with open_temporary_file(directory) as file:
         with pa.ipc.new_file(file, tables[0].schema) as writer:
-            for table in chain(tables, buffers):
+            for table in chain(tables, remaining):
                 check_canceled()
-                for batch in _partition_rows(table, depth):
+                for batch in _partition_rows(_sum_buffer(table), depth):
                     writer.write_batch(batch)
         del tables, table, batch
         reader = pa.ipc.open_file(file)
@@ -77,15 +82,15 @@ def _collect_buffers(parts: Iterable[pa.Table]) -> Iterator[pa.Table]:
     tables, byte_count = [], 0
     for table in filter(len, parts):
         tables.append(table)
-        if (byte_count := byte_count + table.nbytes) > MAX_MEMORY_BYTES and len(tables) > 1:
-            buffer, tables, byte_count = pa.concat_tables(tables).combine_chunks(), [], 0
-            yield buffer
+        if (byte_count := byte_count + table.nbytes) > MAX_MEMORY_BYTES // _BUFFER_COUNT and len(tables) > 1:
+            yield pa.concat_tables(tables)
+            tables, byte_count = [], 0
     if tables:
-        yield pa.concat_tables(tables).combine_chunks()
+        yield pa.concat_tables(tables)
 
 
 def _sum_buffer(table: pa.Table) -> pa.Table:
-    group_ids, group_count = assign_group_ids_by_hash(_get_cells(table))
+    group_ids, group_count = assign_group_ids_by_hash(_get_cells(table := table.combine_chunks()))
     if group_count == len(table):
         return table
     sums = np.zeros(group_count, np.int64)
@@ -102,7 +107,9 @@ def _partition_rows(table: pa.Table, depth: int) -> Iterator[pa.RecordBatch]:
     hashes <<= np.uint64(depth * _PARTITION_BITS % 64)
     partitions = (hashes >> np.uint64(64 - _PARTITION_BITS)).astype(np.uint8)
     batch = pa.record_batch([*cells, _get_weights(table)], schema=table.schema)
-    return (batch.take(np.flatnonzero(partitions == number)) for number in range(_PARTITION_COUNT))
+    batch = batch.take(order := np.argsort(partitions, kind="stable"))
+    starts = np.searchsorted(partitions[order], np.arange(_PARTITION_COUNT + 1))
+    return (batch[start:end] for start, end in pairwise(starts))
 
 
 def _get_cells(table: pa.Table) -> list[pa.Array]:
