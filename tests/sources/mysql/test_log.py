@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from crossfeed.model.errors import ConfigError, LogGapError
+from crossfeed.model.errors import ConfigError, LogGapError, TransientError
 from tests.sources.mysql.database import Database, read_events
 from tests.sources.replica import describe_with_errors
 
@@ -46,6 +46,24 @@ def test_large_transaction_is_split_into_batches_without_a_checkpoint(database, 
         checkpoints.append(replica.read_batch())
     assert not all(checkpoints)
     assert len(replica.rows["items"]) == 1992
+
+
+def test_backlog_of_many_buffers_survives_a_killed_stream(database, replica):
+    """The stream is killed while the socket still has unread data, which a thread partly receives."""
+    database.execute("INSERT INTO others VALUES " + ", ".join(f"({key}, 0)" for key in range(1, 41)))
+    replica.catch_up()
+    for number in range(1, 61):
+        database.execute(
+            f"INSERT INTO items SELECT 0, {100 * number} + id, id, repeat(uuid(), 999) FROM others"
+        )
+    replica.read_batch()
+    query = "SELECT id FROM information_schema.processlist WHERE command LIKE 'Binlog%' AND db = database()"
+    for (thread_id,) in database.query(query):
+        database.execute(f"KILL {thread_id}")
+    with pytest.raises(TransientError):
+        replica.read_until(lambda: False)
+    replica.reopen()
+    database.assert_matches(replica)
 
 
 @pytest.mark.parametrize(

@@ -2,7 +2,12 @@
 
 import select
 import ssl
+import threading
 import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from contextvars import copy_context
 
 import numpy as np
 
@@ -15,6 +20,7 @@ MAX_PAYLOAD_SIZE = 0xFFFFFF
 
 _BUFFER_SIZE = 8 << 20
 _MIN_FREE_SIZE = 64 << 10
+_BACKGROUND_POLL_SECONDS = 0.001
 _ERROR_MARKER = b"\xff"
 
 
@@ -57,6 +63,28 @@ class PacketBuffer:
                 raise TransientError(f"{label} has been silent for {self._silent_seconds:.0f} s")
             self._checked_seconds = self._silent_seconds
         return byte_count
+
+    @contextmanager
+    def receive_in_background(self) -> Iterator[None]:
+        """Receive up to one buffer in a thread. The block may read only an earlier `data`.
+
+        A lost connection is left for the next `receive` to raise, since an unread packet may have the cause.
+        """
+        is_stopped = threading.Event()
+
+        def fill_buffer() -> None:
+            with suppress(TransientError):
+                self.receive(_BACKGROUND_POLL_SECONDS)
+                while not self.is_full and not is_stopped.is_set():
+                    self.receive(_BACKGROUND_POLL_SECONDS)
+
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(copy_context().run, fill_buffer)
+            try:
+                yield
+            finally:
+                is_stopped.set()
+        future.result()
 
     def read_payload(self) -> bytes:
         """Wait for the next message, which may take several packets. Raise the error that it may be."""

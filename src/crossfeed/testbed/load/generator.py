@@ -25,6 +25,7 @@ from crossfeed.testbed.stores import create_commit_reader
 from crossfeed.testbed.stores.base import CommitReader
 
 _CHANGES_PER_WRITER_SECOND = {"orders": 2_500, "shipments": 1_000}
+_MYSQL_WRITER_FACTOR = 2  # A commit syncs both the binary log and the redo log.
 _PLANNING_INTERVAL_SECONDS = 0.1
 _WAL_READ_INTERVAL_SECONDS = 1.0
 
@@ -183,6 +184,8 @@ class LoadGenerator:
             local_writer_count = (
                 rate * self._rates.burst_factor / _CHANGES_PER_WRITER_SECOND.get(name, math.inf)
             )
+            if self._dataset.urls[TABLES[name].source][0].startswith("mysql:"):
+                local_writer_count *= _MYSQL_WRITER_FACTOR
             writer_count = max(1, math.ceil(local_writer_count * self._rates.writer_multiplier))
             specs += [
                 WriterSpec(

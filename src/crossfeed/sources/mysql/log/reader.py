@@ -100,7 +100,10 @@ class BinlogReader:
             remaining = deadline - time.monotonic()
             if remaining <= 0 and (outcome == events.NEEDS_DATA or remaining < -0.1):
                 break
-            if outcome == events.NEEDS_DATA and buffer.receive(remaining) < _SMALL_READ_SIZE:
+            if outcome == events.NEEDS_DATA and buffer.is_full:
+                with buffer.receive_in_background():
+                    self._flush()
+            elif outcome == events.NEEDS_DATA and buffer.receive(remaining) < _SMALL_READ_SIZE:
                 time.sleep(_RECEIVE_INTERVAL)  # Otherwise each transaction would cost a wake-up.
         self._flush()
 
