@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.placement import (
     FailureDomain,
+    fit_range_count,
     get_range_limit,
     get_single_range_limit,
     is_resize_useful,
@@ -155,6 +156,11 @@ def test_only_small_views_among_many_get_one_range():
 def test_small_view_beside_a_large_one_gets_one_range_only_in_a_large_cluster():
     assert get_single_range_limit([10**9, 10**5], 16) < 10**5 <= get_single_range_limit([10**9, 10**5], 128)
     assert get_single_range_limit([10**5], 128) < 10**5
+
+
+@pytest.mark.parametrize(("worker_count", "expected"), [(400, 400), (380, 400), (361, 400), (360, 237)])
+def test_loss_of_under_a_tenth_of_the_workers_keeps_ranges_that_exceed_the_limit(worker_count, expected):
+    assert fit_range_count(400, worker_count, range_limit=237) == expected
 
 
 def test_range_count_follows_the_data_within_a_factor_of_two(monkeypatch):

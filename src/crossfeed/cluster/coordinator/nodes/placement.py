@@ -58,10 +58,15 @@ class _Loads(Generic[WorkerT]):
         return next(filter(is_allowed, ordered), None)
 
 
+def _has_enough_workers(range_count: int, worker_count: int) -> bool:
+    """A large cluster nearly always lacks a few workers."""
+    return worker_count > (1 - _MAX_TOLERATED_LOSS) * range_count
+
+
 def is_resize_useful(range_count: int, worker_count: int) -> bool:
     """Return whether one range per worker relieves the busiest worker enough to reload all ranges."""
-    if (1 - _MAX_TOLERATED_LOSS) * range_count < worker_count < range_count:
-        return False  # A large cluster nearly always lacks a few workers.
+    if worker_count < range_count and _has_enough_workers(range_count, worker_count):
+        return False
     busiest_share = math.ceil(range_count / max(worker_count, 1)) / range_count
     return busiest_share * worker_count >= _MIN_RESIZE_GAIN
 
@@ -77,9 +82,8 @@ def get_range_limit(groups: Iterable[tuple[int, int]], min_rows_per_range: int) 
 
 def fit_range_count(range_count: int, worker_count: int, range_limit: int) -> int:
     """Return the count for a cluster with more workers than `range_limit`, which changes with the data."""
-    return (
-        range_count if range_limit / 2 <= range_count <= min(2 * range_limit, worker_count) else range_limit
-    )
+    is_near_limit = range_limit / 2 <= range_count <= 2 * range_limit
+    return range_count if is_near_limit and _has_enough_workers(range_count, worker_count) else range_limit
 
 
 def get_single_range_limit(row_counts: Collection[int], range_count: int) -> float:
