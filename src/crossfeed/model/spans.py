@@ -4,7 +4,7 @@ import logging
 import re
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 
 import msgspec
@@ -61,4 +61,9 @@ def record_wait(cause: str) -> Iterator[None]:
 
 
 def parse_spans(log_text: str) -> list[Span]:
-    return [msgspec.json.decode(text, type=Span) for text in _LINE_PATTERN.findall(log_text)]
+    """Skips a line that is torn, as by a killed process or by another writer of the log."""
+    spans = []
+    for text in _LINE_PATTERN.findall(log_text):
+        with suppress(msgspec.DecodeError):
+            spans.append(msgspec.json.decode(text, type=Span))
+    return spans
