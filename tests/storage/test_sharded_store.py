@@ -1,10 +1,13 @@
+import threading
+
 import pytest
 
 from crossfeed.config.loader import load_config
-from crossfeed.model.errors import ConfigError
-from crossfeed.storage.object_store import LocalObjectStore
+from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.sharded_store import ShardedObjectStore
+from tests.waiting import wait_until
 
 CONFIG = """
 views.items.sql = "SELECT * FROM db.items"
@@ -16,6 +19,92 @@ extra_buckets = [{}]
 """
 
 
+HEDGED_NAMES = ["views/builds/1/1-7-0", "captures/erp/4/log/7-1", "history/0-1-2-abcd"]
+
+
+class FaultyBucket(LocalObjectStore):
+    """Its reads and writes wait for `is_running`, and fail while `is_broken`."""
+
+    def __init__(self, root):
+        super().__init__(root)
+        self.is_running, self.is_broken = threading.Event(), False
+        self.is_running.set()
+
+    def put(self, name, data):
+        self._apply_faults()
+        super().put(name, data)
+
+    def get(self, name, offset=0, size=None):
+        self._apply_faults()
+        return super().get(name, offset, size)
+
+    def _apply_faults(self):
+        self.is_running.wait()
+        if self.is_broken:
+            raise TransientError("the bucket is broken")
+
+
+@pytest.fixture
+def no_hedging(monkeypatch):
+    """A busy disk would otherwise add copies."""
+    monkeypatch.setattr("crossfeed.storage.sharded_store._MIN_HEDGE_DELAY", 3600)
+
+
+@pytest.fixture
+def buckets(tmp_path):
+    stores = [FaultyBucket(tmp_path / str(index)) for index in range(5)]
+    yield stores
+    for store in stores:
+        store.is_running.set()
+
+
+@pytest.mark.parametrize("name", HEDGED_NAMES)
+def test_paused_bucket_delays_no_new_object(buckets, name):
+    store, directory = ShardedObjectStore(buckets), name.rpartition("/")[0]
+    paused = buckets[store.get_bucket_index(name)]
+    paused.is_running.clear()
+    store.put(name, b"rows")
+    assert ShardedObjectStore(buckets).get(name, 1, 2) == b"ow"
+    assert store.list_names(directory) == [name]
+
+    paused.is_running.set()
+    wait_until(lambda: paused.list_names(directory))
+    assert store.list_names(directory) == [name]
+    store.delete([name])
+    assert store.list_names("") == []
+
+
+@pytest.mark.parametrize("name", HEDGED_NAMES)
+def test_object_is_missing_only_if_both_buckets_say_so(buckets, name):
+    store = ShardedObjectStore(buckets)
+    first = buckets[store.get_bucket_index(name)]
+    with pytest.raises(ObjectNotFoundError):
+        store.get(name)
+    first.is_broken = True
+    with pytest.raises(TransientError, match="broken"):
+        store.get(name)
+    store.put(name, b"rows")
+    first.is_broken = False
+    assert store.get(name) == store.get(name, 0, 1 << 30) == b"rows"
+
+    [second] = [bucket for bucket in buckets if bucket.list_names("")]
+    second.is_broken = True
+    with pytest.raises(TransientError, match="broken"):
+        store.get(name)
+    first.is_broken = True
+    with pytest.raises(TransientError, match="broken"):
+        store.put(name, b"rows")
+
+
+@pytest.mark.parametrize(("name", "size"), [("marker", 1), ("probes/1", 1), (HEDGED_NAMES[0], 3 << 20)])
+def test_replaceable_and_large_objects_have_one_bucket(buckets, name, size):
+    store = ShardedObjectStore(buckets)
+    buckets[store.get_bucket_index(name)].is_broken = True
+    with pytest.raises(TransientError, match="broken"):
+        store.put(name, bytes(size))
+
+
+@pytest.mark.usefixtures("no_hedging")
 def test_objects_are_spread_and_one_shard_stays_in_one_store(tmp_path):
     stores = [LocalObjectStore(tmp_path / str(index)) for index in range(3)]
     store = ShardedObjectStore(stores)

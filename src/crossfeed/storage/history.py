@@ -46,8 +46,8 @@ HISTORY_KEYS = (HISTORY_KEY, OUTDATED_KEY, PREPARED_KEY, UNCOPIED_CATALOG_KEY)
 NUMBERS_PER_ERA = 10**12
 """Of epochs, writers and versions."""
 GENERATIONS_PER_ERA = 10**6
-_COPY_DIRECTORY = "history"
-_COPY_PATTERN = re.compile(rf"{_COPY_DIRECTORY}/(\d+)-(\d+)-(\d+)-(\d+)-\w+")
+COPY_DIRECTORY = "history"
+_COPY_PATTERN = re.compile(rf"{COPY_DIRECTORY}/(\d+)-(\d+)-(\d+)-(\d+)-\w+")
 
 
 class OutdatedMetadataError(TransientError):
@@ -152,7 +152,7 @@ def roll_forward(metadata: MetadataStore, state: HistoryState, copy: HistoryReco
 
 def list_history_copies(objects: ObjectStore) -> list[tuple[HistoryRecord, str]]:
     """Return each copy's record and name, in ascending order."""
-    matches = filter(None, map(_COPY_PATTERN.fullmatch, objects.list_names(_COPY_DIRECTORY)))
+    matches = filter(None, map(_COPY_PATTERN.fullmatch, objects.list_names(COPY_DIRECTORY)))
     return sorted((HistoryRecord(*map(int, match.groups())), match[0]) for match in matches)
 
 
@@ -168,7 +168,7 @@ def write_history_copy(
 
     Each copy has a new name, so it cannot be replaced by a late write, or blocked by a write that hangs.
     """
-    name = f"{_COPY_DIRECTORY}/{'-'.join(map(str, astuple(record)))}-{secrets.token_hex(4)}"
+    name = f"{COPY_DIRECTORY}/{'-'.join(map(str, astuple(record)))}-{secrets.token_hex(4)}"
     objects.put(name, encode_header(zlib.compress(msgspec.msgpack.encode(contents), 1)))
     return name
 
