@@ -5,19 +5,21 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any
 
-_results: ContextVar[dict[Hashable, Any]] = ContextVar("shared reads")
+SharedResults = dict[Hashable, Any]
+
+_results: ContextVar[SharedResults] = ContextVar("shared reads")
 
 
 @contextmanager
-def share_reads() -> Iterator[None]:
-    """Keep what this thread's `read_added_layers` and `prefetch_extents` return, until the block ends."""
-    token = _results.set({})
+def share_reads(results: SharedResults) -> Iterator[None]:
+    """Within the block, this thread's `read_added_layers` and `prefetch_extents` use and fill `results`."""
+    token = _results.set(results)
     try:
         yield
     finally:
         _results.reset(token)
 
 
-def get_shared_results() -> dict[Hashable, Any]:
+def get_shared_results() -> SharedResults:
     """Outside `share_reads`, each call returns a new dictionary."""
     return _results.get({})

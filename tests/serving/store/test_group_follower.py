@@ -1,12 +1,14 @@
-"""A gateway's copies of the views of one shared group."""
+"""A node's copies of the views of one shared group."""
 
 import asyncio
 from collections import Counter
+from unittest.mock import AsyncMock
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from crossfeed.cluster.transport.messages import ViewReport
-from crossfeed.model.partitions import ALL_PARTITIONS
+from crossfeed.model.partitions import ALL_PARTITIONS, split_partitions
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import StoredView
 from crossfeed.serving.store.follower import Follower
@@ -73,3 +75,40 @@ def test_views_become_visible_together_and_each_object_is_read_once(tmp_path):
         1,
         1,
     ]
+
+
+def test_query_node_reads_each_object_once_and_again_after_damage(tmp_path):
+    store, views = CountingStore(tmp_path / "objects"), ViewStore(tmp_path / "cache", 1 << 30, lambda _: None)
+    follower = Follower(views, store, True, split_partitions(2)[0], publish_version=AsyncMock())
+
+    async def wait_for_version(version):
+        while list(follower.get_served_sequences().values()) != [version] * len(NAMES):
+            await asyncio.sleep(0.01)
+
+    def report_records(records):
+        for record in records.values():
+            follower.receive_report(ViewReport(replace(record, shared_group=0), "", False))
+
+    async def commit_versions():
+        manifest, records = commit_rows(store, Manifest(ManifestRef(), (), ()))
+        follower.receive_catalog(NAMES, 10, {key: replace(r, shared_group=0) for key, r in records.items()})
+        task = asyncio.create_task(follower.run())
+        await wait_for_version(1)
+        manifest, records = commit_rows(store, manifest)
+        report_records(records)
+        await wait_for_version(2)
+
+        manifest, records = commit_rows(store, manifest)
+        path = tmp_path / "objects" / "layer3-0"
+        contents = path.read_bytes()
+        path.write_bytes(bytes(len(contents)))
+        report_records(records)
+        while len(follower.get_errors()) < len(NAMES):
+            await asyncio.sleep(0.01)
+        path.write_bytes(contents)
+        await wait_for_version(3)
+        assert {state.table.fact.row_count for state in views.get_latest_views().values()} == {3}
+        task.cancel()
+
+    asyncio.run(commit_versions())
+    assert (store.read_counts["node2-0"], store.read_counts["layer2-0"]) == (1, 1)

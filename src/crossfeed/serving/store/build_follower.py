@@ -9,11 +9,12 @@ from collections import deque
 
 from crossfeed.cluster.runtime.node import RepeatedErrorLog
 from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, UnreadableObjectError
-from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
+from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.spans import record_span
 from crossfeed.serving.store.build_reports import BuildReports, build_unserved_status, get_rank
 from crossfeed.serving.store.checkpoint_copies import CheckpointCopy
 from crossfeed.serving.store.checkpoints import StoreCheckpoint, get_checkpoint_name
+from crossfeed.serving.store.commit_reads import CommitReads
 from crossfeed.serving.store.table_replica import TableReplica
 from crossfeed.serving.store.view_store import ViewStore
 from crossfeed.storage.group_record import SLICING_CAUSE
@@ -43,6 +44,7 @@ class BuildFollower(BuildReports):
         record: ViewRecord,
         is_only_gateway: bool,
         partitions: PartitionRange = ALL_PARTITIONS,
+        commit_reads: CommitReads | None = None,
     ) -> None:
         super().__init__(record)
         self.backlog: deque[ViewRecord] = deque()
@@ -59,6 +61,7 @@ class BuildFollower(BuildReports):
         self._is_only_gateway = is_only_gateway
         self._database = database
         self._store = store
+        self._commit_reads = commit_reads or CommitReads(store, partitions, list)
         self._replica: TableReplica | None = None
         self._is_exposed = False
 
@@ -130,7 +133,8 @@ class BuildFollower(BuildReports):
                 self._publish_replica()
             else:
                 with record_span("apply", record.manifest.name):
-                    self._replica.advance_to(record)
+                    with self._commit_reads.share_reads(self.served, record.manifest):
+                        self._replica.advance_to(record)
                     self._publish_replica()
             self.errors.set_error(None)
             version = self._database.get_latest_views()[record.name].table

@@ -25,6 +25,7 @@ from crossfeed.serving.store.build_follower import BuildFollower
 from crossfeed.serving.store.build_reports import build_unserved_status, mark_stale
 from crossfeed.serving.store.checkpoint_copies import delete_copies
 from crossfeed.serving.store.checkpoints import get_checkpoint_name, remove_other_directories
+from crossfeed.serving.store.commit_reads import CommitReads
 from crossfeed.serving.store.group_follower import GroupFollower
 from crossfeed.serving.store.version_bounds import NO_RANK, CommittedViews, get_committed_ranks
 from crossfeed.serving.store.view_state import SnapshotScope, ViewStates
@@ -80,6 +81,7 @@ class Follower:
         self._builds: dict[int, BuildFollower] = {}
         self._builds_by_name: dict[str, set[int]] = defaultdict(set)
         self._compute_lock = ComputeLock()
+        self._commit_reads = CommitReads(objects, partitions, self._list_served_records)
         self._removed_builds: set[int] = set()
         self._groups: dict[int, GroupFollower] = {}
         self._started_builds: set[int] = set()
@@ -145,7 +147,12 @@ class Follower:
             if record and build not in self._builds:
                 self._builds_by_name[name].add(build)
                 self._builds[build] = BuildFollower(
-                    self._database, self._objects, record, self._is_only_gateway, self._partitions
+                    self._database,
+                    self._objects,
+                    record,
+                    self._is_only_gateway,
+                    self._partitions,
+                    self._commit_reads,
                 )
             elif record and self._builds[build].receive_record(record):
                 self._signal_record(record)
@@ -153,7 +160,7 @@ class Follower:
     async def read_committed_records(self, metadata: MetadataStore) -> ViewSnapshot:
         """Learn the builds and their newest records from the metadata store."""
 
-        served_records = [item.served for item in self._builds.values() if item.served]
+        served_records = self._list_served_records()
 
         def read_snapshot() -> ViewSnapshot:
             if not self._guard:
@@ -302,6 +309,10 @@ class Follower:
     def _is_swap_overdue(self, ended_build: int) -> bool:
         return time.monotonic() > self._swap_deadlines[ended_build]
 
+    def _list_served_records(self) -> list[ViewRecord]:
+        """Thread-safe."""
+        return [item.served for item in list(self._builds.values()) if item.served]
+
     def _list_followers(self, name: str) -> list[BuildFollower]:
         """Thread-safe."""
         builds = sorted(self._builds_by_name[name] - self._removed_builds)
@@ -344,7 +355,7 @@ class Follower:
                 await change_view(lambda: self._declare_pending_view(follower))
             if not is_current and await call(follower.update_hidden_table):
                 if group := follower.report.record.shared_group:
-                    empty_group = GroupFollower(self._database, self._objects, self._change_views)
+                    empty_group = GroupFollower(self._database, self._change_views)
                     await self._groups.setdefault(group, empty_group).follow_build(follower, tasks)
                 else:
                     async with self._hold_barrier(name, build):

@@ -7,25 +7,15 @@ to all members and makes them visible together. A view that has left, to be load
 
 import asyncio
 import functools
-from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping
-from contextlib import suppress
 
 from crossfeed.cluster.runtime.node import wait_for_event
-from crossfeed.model.errors import CrossfeedError
-from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
-from crossfeed.model.spans import record_wait
 from crossfeed.serving.store.build_follower import BuildFollower
 from crossfeed.serving.store.build_reports import BEHIND_GROUP_CAUSE, mark_stale
 from crossfeed.serving.store.view_store import ViewStore
-from crossfeed.storage.layers import prefetch_layers
-from crossfeed.storage.manifest import ManifestRef, read_added_layers
-from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.records import ViewRecord
-from crossfeed.storage.shared_reads import share_reads
 
 _STATUS_INTERVAL = 0.5
-_MAX_SHARED_COMMIT_COUNT = 64
 
 Records = Mapping[BuildFollower, ViewRecord]
 
@@ -36,7 +26,6 @@ class GroupFollower:
     def __init__(
         self,
         database: ViewStore,
-        store: ObjectStore,
         change_views: Callable[
             [list[BuildFollower], Callable[[list[BuildFollower]], list[BuildFollower]]],
             Awaitable[list[BuildFollower]],
@@ -44,7 +33,6 @@ class GroupFollower:
     ) -> None:
         self.has_new_records = asyncio.Event()
         self._database = database
-        self._store = store
         self._change_views = change_views
         self._members: dict[BuildFollower, asyncio.Event] = {}
         self._shown_builds: dict[str, int] = {}
@@ -71,8 +59,7 @@ class GroupFollower:
 
     def _update_tables(self, records: Records, followers: list[BuildFollower]) -> list[BuildFollower]:
         """Return those of `followers` that stay members."""
-        with self._database.publish_together(), share_reads():
-            self._prefetch_layers({follower: records[follower] for follower in followers})
+        with self._database.publish_together():
             members = [follower for follower in followers if follower.show_record(records[follower])]
             served = [records[follower] for follower in members if follower.served is records[follower]]
             # A view that is dropped gets no further record, and stays a member until the catalog is read.
@@ -90,16 +77,3 @@ class GroupFollower:
                 if not views[name].status.message:
                     self._database.set_status(mark_stale(views[name].status, BEHIND_GROUP_CAUSE))
         return members
-
-    def _prefetch_layers(self, records: Records) -> None:
-        """Read the pieces of all views in a few concurrent requests, instead of some for each in turn."""
-        ranges: dict[tuple[ManifestRef, ManifestRef], dict[str, PartitionRange]] = defaultdict(dict)
-        for follower, record in records.items():
-            if (
-                old := follower.served
-            ) and record.manifest.sequence - old.manifest.sequence <= _MAX_SHARED_COMMIT_COUNT:
-                names = (relation.name for relation in record.stored_view.relations)
-                ranges[old.manifest, record.manifest] |= dict.fromkeys(names, ALL_PARTITIONS)
-        for (known, head), relations in ranges.items():
-            with suppress(CrossfeedError), record_wait("object reads"):  # Each view reports its own failure.
-                prefetch_layers(self._store, read_added_layers(self._store, head, [known])[1], relations)
