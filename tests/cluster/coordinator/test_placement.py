@@ -178,5 +178,5 @@ def test_range_count_follows_the_data_within_a_factor_of_two(monkeypatch):
             counts.append(len({holders[0] for holders in membership.placement}))
         return counts
 
-    group_lists = [[(10, 1)], [(30_000, 1)], [(20_000, 4)], [(25_000, 1)], [(10**6, 1)], [(20_000, 1)]]
+    group_lists = [[10], [30_000], [20_000, 20_000], [25_000], [10**6], [20_000]]
     assert asyncio.run(list_range_counts(group_lists)) == [16, 16, 40, 40, 100, 20]

@@ -1,7 +1,6 @@
 """What the maintainers of one coordinator share, and how one finds the builds of another."""
 
 import asyncio
-from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
@@ -59,12 +58,11 @@ class Builds:
         self.update_range_limits()
 
     def update_range_limits(self) -> None:
-        view_counts = Counter(views[-1].group for views in self._views_by_name.values())
-        row_counts = [self.maintainers[group].count_mirrored_rows() for group in view_counts]
+        groups = {views[-1].group for views in self._views_by_name.values()}
+        row_counts = [self.maintainers[group].count_mirrored_rows() for group in groups]
         self.single_range_limit = get_single_range_limit(row_counts, self.membership.range_count)
-        groups = list(zip(row_counts, view_counts.values(), strict=True))
         min_row_count = self.get_config().cluster.min_rows_per_range
-        self.membership.range_limit = get_range_limit(groups, min_row_count) if groups else None
+        self.membership.range_limit = get_range_limit(row_counts, min_row_count) if groups else None
 
     def describe_build(self, definition: ViewDefinition) -> ViewRecord | None:
         """Return the build's committed record, or None if it has not joined its group yet."""

@@ -71,13 +71,12 @@ def is_resize_useful(range_count: int, worker_count: int) -> bool:
     return busiest_share * worker_count >= _MIN_RESIZE_GAIN
 
 
-def get_range_limit(groups: Iterable[tuple[int, int]], min_rows_per_range: int) -> int:
-    """Return how many ranges are worth their fixed cost. `groups` has each one's mirrored rows and views.
+def get_range_limit(row_counts: Iterable[int], min_rows_per_range: int) -> int:
+    """Return how many ranges are worth their fixed cost. `row_counts` has each group's mirrored rows.
 
-    Views of one group share most of their work: twenty cost about four times as much as one.
+    A group's views do not count, since they raise that cost at least as much as the cost of a change.
     """
-    row_count = sum(row_count * math.sqrt(view_count) for row_count, view_count in groups)
-    return max(_MIN_RANGE_LIMIT, int(row_count / min_rows_per_range))
+    return max(_MIN_RANGE_LIMIT, sum(row_counts) // min_rows_per_range)
 
 
 def fit_range_count(range_count: int, worker_count: int, range_limit: int) -> int:

@@ -210,7 +210,7 @@ class WorkerPool:
         if usable != self._usable_workers:
             self._usable_workers = usable
             self._balanced_counts.clear()
-        delay = _GROW_DELAY if worker_count > self.range_count else self._shrink_delay
+        delay = _GROW_DELAY if worker_count >= self.range_count else self._shrink_delay
         if stable_seconds < delay or stopping:
             return
         if self.range_limit is not None and self.range_limit < worker_count:
