@@ -9,7 +9,7 @@ from collections import deque
 
 from crossfeed.cluster.runtime.node import RepeatedErrorLog
 from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, UnreadableObjectError
-from crossfeed.model.partitions import PartitionRange
+from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.model.spans import record_span
 from crossfeed.serving.store.build_reports import BuildReports, build_unserved_status, get_rank
 from crossfeed.serving.store.checkpoint_copies import CheckpointCopy
