@@ -17,6 +17,7 @@ from crossfeed.engine.graph import list_operators
 from crossfeed.engine.mirrors.change_routing import stage_inputs
 from crossfeed.engine.mirrors.partial_mirror import Lookups
 from crossfeed.engine.operators.base import ExclusiveRound, Operator, OperatorResult, OperatorRun, RangeState
+from crossfeed.engine.operators.join import JoinOperator
 from crossfeed.engine.relations.error_causes import sample_cell_errors
 from crossfeed.engine.relations.layout import RelationLayout, build_layouts
 from crossfeed.engine.relations.relation import Relation
@@ -79,6 +80,7 @@ class Dataflow:
                 self.operators[name] = previous.pop(name) if is_kept else constructors[name]()
         for operator in previous.values():
             operator.close()
+        JoinOperator.choose_driver_filters(o for o in self.operators.values() if isinstance(o, JoinOperator))
 
     def get_held_range(self, relation_name: str) -> PartitionRange:
         """Return the partitions of a relation that this dataflow holds."""

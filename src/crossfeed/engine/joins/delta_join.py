@@ -53,6 +53,7 @@ from crossfeed.engine.joins.period_changes import InputDelta
 from crossfeed.engine.joins.tuple_evaluator import TupleEvaluator
 from crossfeed.engine.joins.tuples import (
     BATCH_ROW_COUNT,
+    DriverFilter,
     TupleReader,
     Tuples,
     concatenate_tuples,
@@ -107,6 +108,8 @@ class DeltaJoin:
 
     If the caller `alternates` between deleted and added batches, both use one search for the left tuples of
     an input whose rows were only updated.
+
+    A `driver_filter` drops rows of input 0 before any join. Only stages with the same one share a search.
     """
 
     def __init__(
@@ -119,14 +122,16 @@ class DeltaJoin:
         shared_searches: MutableMapping[Hashable, Tuples] | None = None,
         alternates: bool = False,
         input_delta: InputDelta | None = None,
+        driver_filter: DriverFilter | None = None,
     ) -> None:
+        self._driver_filter = driver_filter
         self._input_delta = input_delta
         self._alternates = alternates
         self._left_batches: dict[int, tuple[Iterator[_Matches], ...]] = {}
         self._driver = driver or DriverDelta.from_relation(reader.relations[0])
         self._batch_row_count = batch_row_count
         self._shared_searches = {} if shared_searches is None else shared_searches
-        self.evaluator = TupleEvaluator(reader, evaluator)
+        self.evaluator = TupleEvaluator(reader, evaluator, driver_filter)
         self._lineage = lineage
         self._reader = reader
         self._relations = reader.relations
@@ -148,22 +153,38 @@ class DeltaJoin:
 
     def _iterate_changed(self, right: int, search: _Search) -> Iterator[Tuples]:
         """Return batches of the changed tuples of the inputs up to `right`."""
-        if right == 0:
-            slots = self._driver.added if search.is_added else self._driver.deleted
-            return split_tuples([slots], self._batch_row_count)
+        if right == 0 and not self._driver_filter:
+            return self._split_driver_delta(search)
         skipped_inputs = tuple(sorted(index for index in search.skipped_inputs if index <= right))
-        key = (prefix := self._reader.unconditional_prefixes.get(right)), search.is_added, skipped_inputs
+        filter_key = self._driver_filter and self._driver_filter.key
+        prefix = self._reader.unconditional_prefixes.get(right) if right else filter_key
+        key = prefix, filter_key, search.is_added, skipped_inputs
         if prefix and (shared := self._shared_searches.get(key)):
             return split_tuples(shared, self._batch_row_count)
         batches = merge_batches(self._compute_changed(right, search), self._batch_row_count)
         tuples, batches = peek_single(batches, [NO_SLOTS] * (right + 1))
         if tuples and len(tuples[0]):
             self._reader.cache_columns(tuples)
-        if tuples and prefix and not self._has_excluded_tuples:
+        is_filter_proven = self.evaluator.proven_filter is self._driver_filter
+        if tuples and prefix and is_filter_proven and not self._has_excluded_tuples:
             self._shared_searches[key] = tuples
         return batches
 
+    def _split_driver_delta(self, search: _Search) -> Iterator[Tuples]:
+        slots = self._driver.added if search.is_added else self._driver.deleted
+        return split_tuples([slots], self._batch_row_count)
+
+    def _filter_driver(self, slots: Indexes) -> tuple[Indexes, Tuples]:
+        """Return the indexes of the `slots` of input 0 that the driver's filter keeps, and their tuples."""
+        if not (self._driver_filter and len(slots)):
+            return np.arange(len(slots)), [slots]
+        is_kept = self.evaluator.evaluate_driver_filter(self._driver_filter, slots)
+        return is_kept.nonzero()[0], self._reader.select_tuples([slots], is_kept)
+
     def _compute_changed(self, right: int, search: _Search) -> Iterator[Tuples]:
+        if right == 0:
+            yield from (self._filter_driver(slots)[1] for [slots] in self._split_driver_delta(search))
+            return
         for tuples in self._iterate_changed(right - 1, search):
             if right in search.skipped_inputs:
                 yield pad_tuples(tuples)
@@ -289,7 +310,7 @@ class DeltaJoin:
                 batches = self._match_unchanged_left(left, slots, uses_conditions)
             else:
                 selection = self._driver.find_admitted(slots)
-                batches = iter([(np.arange(len(slots))[selection], [slots[selection]])])
+                origins, batches = origins[selection], iter([self._filter_driver(slots[selection])])
             for indexes, tuples in batches:
                 yield from self._extend_unchanged(origins[indexes], tuples, right, uses_conditions)
 

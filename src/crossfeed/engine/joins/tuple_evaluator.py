@@ -19,9 +19,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.columnar.arrays import Mask, get_validity
+from crossfeed.columnar.arrays import Indexes, Mask, get_validity
 from crossfeed.engine.expressions import ExpressionEvaluator, convert_condition, scatter_values
-from crossfeed.engine.joins.tuples import TupleReader, Tuples, take_tuples
+from crossfeed.engine.joins.tuples import DriverFilter, TupleReader, Tuples, take_tuples
 from crossfeed.engine.relations.error_causes import (
     CAUSE_TYPE,
     EXISTENCE_BIT,
@@ -52,9 +52,17 @@ def _build_null_causes(tuples: Tuples) -> pa.Array:
 
 
 class TupleEvaluator:
-    """For one step. Arguments named `input_causes` say, by input, why each tuple's match is unknown."""
+    """For one step. Arguments named `input_causes` say, by input, why each tuple's match is unknown.
 
-    def __init__(self, reader: TupleReader, evaluator: ExpressionEvaluator) -> None:
+    Attributes:
+        proven_filter: True for every tuple, since the search has applied `evaluate_driver_filter`. It becomes
+            None once that may have kept a row for which it is unknown.
+    """
+
+    def __init__(
+        self, reader: TupleReader, evaluator: ExpressionEvaluator, driver_filter: DriverFilter | None = None
+    ) -> None:
+        self.proven_filter = driver_filter
         self._reader = reader
         self._stage = reader.stage
         self._evaluator = evaluator
@@ -77,14 +85,14 @@ class TupleEvaluator:
 
     def evaluate_early_filter(self, tuples: Tuples) -> Mask:
         """Return for which `tuples` the early filter of their last input is true or unknown."""
-        condition = self._reader.early_filters[len(tuples) - 1]
-        if not self.may_have_errors(tuples):
-            with suppress(DataError):
-                return self._evaluate_condition(condition, tuples)
-        is_active = np.ones(len(tuples[0]), np.bool_)
-        return self._evaluate_conjuncts(condition, "WHERE", tuples, self._trace_joins(tuples)[0], is_active)[
-            0
-        ]
+        return self._evaluate_filter(self._reader.early_filters[len(tuples) - 1], tuples)[0]
+
+    def evaluate_driver_filter(self, driver_filter: DriverFilter, slots: Indexes) -> Mask:
+        """Return for which `slots` of input 0 `driver_filter` is true or unknown."""
+        is_kept, is_known = self._evaluate_filter(driver_filter.condition, [slots])
+        if not is_known:
+            self.proven_filter = None
+        return is_kept
 
     def evaluate_tuples(self, tuples: Tuples, outputs: Sequence[Output] | None = None) -> EvaluatedTuples:
         """`outputs` are evaluated instead of those of the stage."""
@@ -139,8 +147,9 @@ class TupleEvaluator:
     def _filter_and_evaluate(
         self, tuples: Tuples, outputs: Sequence[Output], prefix_length: int
     ) -> tuple[Tuples, list[pa.Array], int]:
-        if self._stage.filter and len(tuples[0]):
-            is_kept = self._evaluate_condition(self._stage.filter, tuples)
+        condition = self.proven_filter.remainder if self.proven_filter else self._stage.filter
+        if condition and len(tuples[0]):
+            is_kept = self._evaluate_condition(condition, tuples)
             tuples = self._reader.select_tuples(tuples, is_kept)
             prefix_length = int(np.count_nonzero(is_kept[:prefix_length]))
         if not outputs:
@@ -149,6 +158,14 @@ class TupleEvaluator:
         columns = self._reader.read_columns(arguments, tuples)
         values = self._evaluator.evaluate_outputs(outputs, columns.__getitem__, len(tuples[0]))
         return tuples, values, prefix_length
+
+    def _evaluate_filter(self, condition: Expression, tuples: Tuples) -> tuple[Mask, bool]:
+        """Return where `condition` is true or unknown, and whether it is known for all `tuples`."""
+        if not self.may_have_errors(tuples):
+            with suppress(DataError):
+                return self._evaluate_condition(condition, tuples), True
+        input_causes, is_active = self._trace_joins(tuples)[0], np.ones(len(tuples[0]), np.bool_)
+        return self._evaluate_conjuncts(condition, "WHERE", tuples, input_causes, is_active)[0], False
 
     def _evaluate_condition(self, condition: Expression, tuples: Tuples) -> Mask:
         columns = self._reader.read_columns(condition.arguments, tuples)

@@ -3,7 +3,7 @@
 import itertools
 from collections import defaultdict, deque
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -95,6 +95,27 @@ def _find_early_filters(stage: Stage, input_count: int) -> dict[int, Expression]
             )
         )
     }
+
+
+class DriverFilter(NamedTuple):
+    """The leading conjuncts of a stage's filter that read only input 0, and the remaining conjuncts.
+
+    A later conjunct could hide the failure of an earlier one. With these, the stage has the same rows and
+    errors whether `condition` is evaluated before its joins or after them. Equal ones have the same `key`.
+    """
+
+    condition: Expression
+    remainder: Expression | None
+    key: str
+
+
+def find_driver_filter(stage: Stage) -> DriverFilter | None:
+    conjuncts = stage.filter.list_conjuncts() if stage.filter else ()
+    leading = list(itertools.takewhile(lambda c: not any(a.input_index for a in c.arguments), conjuncts))
+    if not (condition := conjoin_expressions(leading)):
+        return None
+    remainder = conjoin_expressions(conjuncts[len(leading) :])
+    return DriverFilter(condition, remainder, repr((stage.inputs[0], condition)))
 
 
 class TupleReader:

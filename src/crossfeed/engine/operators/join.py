@@ -10,7 +10,8 @@ deleted tuples. Any other records its output rows in a lineage, and takes the de
 import itertools
 import math
 from abc import abstractmethod
-from collections.abc import Generator, Hashable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Generator, Hashable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -25,7 +26,7 @@ from crossfeed.engine.joins.limited_join import LimitedJoin
 from crossfeed.engine.joins.lineage import Lineage
 from crossfeed.engine.joins.period_changes import PeriodChanges
 from crossfeed.engine.joins.tuple_evaluator import EvaluatedTuples, TupleEvaluator
-from crossfeed.engine.joins.tuples import TupleReader, Tuples, peek_single, split_tuples
+from crossfeed.engine.joins.tuples import DriverFilter, TupleReader, Tuples, find_driver_filter, peek_single, split_tuples
 from crossfeed.engine.joins.unchanged_tuples import UpdateFilter
 from crossfeed.engine.operators.base import Operator, RangeState
 from crossfeed.engine.relations.layout import get_lineage_name
@@ -38,6 +39,9 @@ from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import Stage
 from crossfeed.model.row_errors import ErrorSample
 from crossfeed.planner.periods import find_period_join
+
+USES_DRIVER_FILTERS = True
+"""Without it, a filter on input 0 is evaluated after the joins. Tests compare the two."""
 
 _PARTS_PER_BATCH = 4
 
@@ -87,6 +91,7 @@ class JoinOperator(Operator):
         self._lineage = Lineage(relation, reader) if relation else None
         period = None if self._lineage else find_period_join(state.plan, stage)
         self._periods = period and PeriodChanges(period, reader, state.evaluator)
+        self._driver_filter: DriverFilter | None = None
         self._no_tuples = [NO_SLOTS] * len(stage.inputs)
         self._update_filter = UpdateFilter(reader)
         self._finds_candidates = bool(self._lineage) and any(map(reader.is_selective, reader.joins))
@@ -105,6 +110,22 @@ class JoinOperator(Operator):
         for index in stage.key_inputs if self._drops_unchanged else ():
             reader.relations[index].column_cache.shared_names.update(reader.relations[index].key_names)
         reader.relations[0].column_cache.shared_names.update([PARTITION_COLUMN] * self._drops_unchanged)
+
+    @staticmethod
+    def choose_driver_filters(operators: Iterable["JoinOperator"]) -> None:
+        """Evaluate a filter on input 0 before the joins, if all `operators` with the same first join have it.
+
+        Otherwise one shared search without the filters costs less than a search for each.
+        """
+        candidates: dict[str, dict[JoinOperator, DriverFilter | None]] = defaultdict(dict)
+        for operator in (item for item in operators if item._stage.joins):
+            prefix = operator._reader.unconditional_prefixes.get(1, operator._stage.name)
+            is_eligible = USES_DRIVER_FILTERS and not operator._lineage
+            candidates[prefix][operator] = find_driver_filter(operator._stage) if is_eligible else None
+        for filters in candidates.values():
+            is_common = len({item and item.key for item in filters.values()}) == 1
+            for operator, driver_filter in filters.items():
+                operator._driver_filter = driver_filter if is_common else None
 
     def list_inputs(self, step: Step) -> Sequence[str]:
         return self._stage.inputs
@@ -167,6 +188,7 @@ class JoinOperator(Operator):
             searches,
             not self._finds_candidates,
             input_delta,
+            self._driver_filter,
         )
         if self._stage.match_limit and self._lineage:
             return self._find_limited_changes(self._lineage, driver, join.evaluator, batch_row_count)
