@@ -21,6 +21,7 @@ from crossfeed.planner.rules.aggregate_below_dimensions import aggregate_below_d
 from crossfeed.planner.rules.bind_dimensions_late import bind_dimensions_late
 from crossfeed.planner.rules.bucket_band_joins import bucket_band_joins
 from crossfeed.planner.rules.detach_left_dimensions import detach_left_dimensions
+from crossfeed.planner.rules.drop_unused_joins import drop_unused_joins
 from crossfeed.planner.rules.index_range_joins import index_range_joins
 from crossfeed.planner.rules.join_clock import join_clock
 from crossfeed.planner.rules.limit_row_numbers import limit_row_numbers
@@ -60,7 +61,7 @@ def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: Descr
             binder = Binder(parse_views(view_name, view_sql, sandbox), record_size, sandbox, plan.mirrors)
             plan = _build_plan(view_name, binder, record_size, sandbox)
     row_counts = {mirror.name: sizes[mirror.table.label] for mirror in plan.mirrors}
-    plan = rewrite_plan(plan, row_counts)
+    plan = rewrite_plan(drop_unused_joins(plan, row_counts), row_counts)
     for apply_rule in _STATE_RULES:
         plan = apply_rule(plan, row_counts)
     return plan

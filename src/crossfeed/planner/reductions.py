@@ -22,7 +22,7 @@ class ReductionFinder:
     def find_predicate(self, mirror: Mirror) -> Predicate:
         if not mirror.table.primary_key:  # Only a full mirror can count a row's copies.
             return ()
-        return unite_predicates(self._find_input_predicate(*use) for use in self._uses[mirror.name])
+        return unite_predicates([self._find_input_predicate(*use) for use in self._uses[mirror.name]] or [()])
 
     def find_semijoins(self, mirror: Mirror) -> list[Semijoin]:
         """Return the semijoins, each of which holds by itself. The join that reads the mirror is first."""
