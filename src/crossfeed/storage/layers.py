@@ -4,7 +4,7 @@ A view's state is a list of layers, oldest first. A layer holds a `Delta` of eac
 step writes one layer, and compaction replaces consecutive layers by their net effect.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from enum import IntEnum
 
@@ -87,10 +87,10 @@ class LayerWriter:
             pending.append(table)
             pending_size += table.get_total_buffer_size()
             if pending_size >= _TARGET_PIECE_SIZE:
-                self._add_pieces(relation, kind, pending)
+                self._add_pieces(relation, kind, pending, pending_size)
                 pending, pending_size = [], 0
         if pending:
-            self._add_pieces(relation, kind, pending)
+            self._add_pieces(relation, kind, pending, pending_size)
 
     def add_deltas(self, deltas: Mapping[str, Delta]) -> None:
         for relation, delta in deltas.items():
@@ -119,12 +119,12 @@ class LayerWriter:
             self._builder.name: self._builder.get_data()
         } if self._builder.size else {}
 
-    def _add_pieces(self, relation: str, kind: PieceKind, tables: Sequence[pa.Table]) -> None:
-        table = pa.concat_tables(tables)
-        piece_count = max(1, table.get_total_buffer_size() // _TARGET_PIECE_SIZE)
+    def _add_pieces(self, relation: str, kind: PieceKind, tables: Sequence[pa.Table], size: int) -> None:
+        table = pa.concat_tables(tables) if len(tables) > 1 else tables[0]
+        piece_count = max(1, size // _TARGET_PIECE_SIZE)
         row_count = min(1 + table.num_rows // piece_count, _MAX_PIECE_ROW_COUNT)
         for start in range(0, table.num_rows, row_count):
-            rows = table.slice(start, row_count)
+            rows = table.slice(start, row_count) if row_count < table.num_rows else table
             extent = self._builder.add_table(rows)
             is_inlined = relation in self._inlined_names and extent.size <= _MAX_INLINED_SIZE
             data = self._builder.get_last_table_data() if is_inlined else b""
@@ -158,6 +158,13 @@ def bundle_layers(name_prefix: str, shares: Sequence[tuple[Layer, bytes]]) -> tu
             )
         pieces += share
     return tuple(pieces), objects
+
+
+def group_by_relation(layer: Layer) -> dict[str, list[Piece]]:
+    pieces = defaultdict(list)
+    for piece in layer:
+        pieces[piece.relation].append(piece)
+    return dict(pieces)
 
 
 def list_stored_ranges(pieces: Iterable[Piece], max_count: int = PARTITION_COUNT) -> list[PartitionRange]:

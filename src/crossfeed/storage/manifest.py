@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from crossfeed.model.concurrency import map_concurrently
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange, find_overlapping_ranges
 from crossfeed.storage.encoding import encode_header, read_header
-from crossfeed.storage.layers import RANGES_PER_OBJECT, Layer, Piece
+from crossfeed.storage.layers import RANGES_PER_OBJECT, Layer, Piece, group_by_relation
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 from crossfeed.storage.shared_reads import get_shared_results
 
@@ -195,6 +195,18 @@ def read_added_layers(
         if node.parent in known:
             return results.setdefault(key, (node.parent, layers))
     raise ObjectNotFoundError(f"the manifest {head.name} does not descend from a known one")
+
+
+def read_added_pieces(
+    store: ObjectStore, head: ManifestRef, known: ManifestRef, partitions: PartitionRange
+) -> list[dict[str, list[Piece]]]:
+    """Return the pieces of each layer of `read_added_layers` by relation, so that no view scans them all."""
+    results, key = get_shared_results(), ("pieces", head, known, partitions)
+    if key not in results:
+        layers = read_added_layers(store, head, [known], partitions)[1]
+        results[key] = list(map(group_by_relation, layers))
+    pieces: list[dict[str, list[Piece]]] = results[key]
+    return pieces
 
 
 def _walk_nodes(

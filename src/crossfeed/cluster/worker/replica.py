@@ -31,7 +31,7 @@ from crossfeed.model.partitions import split_partitions
 from crossfeed.model.plan import Plan
 from crossfeed.model.row_errors import NO_ERRORS
 from crossfeed.model.spans import record_wait
-from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, Piece, prefetch_layers
+from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, group_by_relation, prefetch_layers
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 
@@ -260,15 +260,10 @@ class Replica:
     def _fold_layers(self, layers: Sequence[Layer]) -> Iterator[tuple[str, LayerFold]]:
         ranges = {name: self._dataflow.get_held_range(name) for name in self._dataflow.relations}
         prefetched = prefetch_layers(self._store, layers, ranges)
-        own_layers: dict[str, list[list[Piece]]] = defaultdict(lambda: [[] for _ in layers])
-        for index, layer in enumerate(layers):
-            for piece in layer:
-                own_layers[piece.relation][index].append(piece)
-        for name in filter(own_layers.__contains__, ranges):
-            yield (
-                name,
-                LayerFold(self._store, list(map(tuple, own_layers[name])), name, ranges[name], prefetched),
-            )
+        pieces = list(map(group_by_relation, layers))
+        for name, partitions in ranges.items():
+            if own_layers := [tuple(item[name]) for item in pieces if name in item]:
+                yield name, LayerFold(self._store, own_layers, name, partitions, prefetched)
 
     def _load_layers(self, layers: Sequence[Layer]) -> None:
         self._clear()

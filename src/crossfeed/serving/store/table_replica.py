@@ -26,7 +26,7 @@ from crossfeed.storage.layers import (
     prefetch_layers,
     read_pieces,
 )
-from crossfeed.storage.manifest import read_added_layers, read_manifest
+from crossfeed.storage.manifest import read_added_pieces, read_manifest
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.records import ViewRecord
 
@@ -84,9 +84,9 @@ class TableReplica:
         """Return the stored size of what was applied. ObjectNotFoundError means that it was collected."""
         fact_range = self._ranges[fact_name := self.record.stored_view.fact.name]
         with record_wait("object reads"):
-            _, layers = read_added_layers(self._store, record.manifest, [self.record.manifest], fact_range)
+            layers = read_added_pieces(self._store, record.manifest, self.record.manifest, fact_range)
         for layer in layers:
-            pieces = (piece for piece in layer if piece.relation in self._ranges)
+            pieces = (piece for name in self._ranges for piece in layer.get(name, ()))
             self._pending += sorted(pieces, key=lambda piece: piece.kind != PieceKind.DELETED)
         self.record, pending = record, tuple(self._pending)
         with record_wait("object reads"):
