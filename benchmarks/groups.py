@@ -3,7 +3,8 @@
     python benchmarks/groups.py changes|fan-outs|add VIEW_SET ORDER_COUNT [CHANGES_PER_STEP]
 
 `changes` times the test bed's mix of inserts, updates and deletes. `fan-outs` times a change to the tier of
-30% of the orders, and a new rate card. `add` times the fill of the set's last view. See `group_views.py`.
+30% of the orders, up to 3M, and a new rate card. `add` times the fill of the set's last view. See
+`group_views.py`.
 """
 
 import os
@@ -35,7 +36,8 @@ from crossfeed.testbed.freight.tables import LARGE_CUSTOMER_ID, TABLES, FreightS
 
 COMMAND, VIEWS, ORDER_COUNT = sys.argv[1], VIEW_SETS[sys.argv[2]], int(sys.argv[3])
 CHANGE_COUNT = int(sys.argv[4]) if len(sys.argv) > 4 else 200_000
-SIZE = FreightSize(ORDER_COUNT, ORDER_COUNT * 3 // 10, max_tiers=100_000)
+FAN_OUT_SHARE = min(0.3, 3_000_000 / ORDER_COUNT)
+SIZE = FreightSize(ORDER_COUNT, ORDER_COUNT * 3 // 10, max_tiers=100_000, large_customer_share=FAN_OUT_SHARE)
 SLICE_ROW_COUNT, HISTORY_SECONDS = 250_000, 720 * 86_400
 CHANGE_SHARES = {"orders": 0.8, "shipments": 0.2}
 RANDOM = np.random.default_rng(7)

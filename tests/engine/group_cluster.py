@@ -1,7 +1,9 @@
 """Runs a group in one process. This plays the coordinator, which adds, fills and drops views."""
 
+from dataclasses import replace
 from types import SimpleNamespace
 
+from crossfeed.config.pipeline import DEFAULT_STEP_MEMORY_BYTES
 from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.distribution.shared_hot_keys import HotKeyRules
 from crossfeed.engine.joins.fill import ALL_ROWS, NO_ROWS, Fill
@@ -22,7 +24,7 @@ class GroupCluster:
         self.plans = dict(zip(plans, create_group(list(plans.values())), strict=True))
         self.hot_key_row_count, self.slice_row_count = hot_key_row_count, slice_row_count
         self.stored, self.hot_keys, self.watermarks, self.errors = {}, {}, {}, {}
-        self._next_row_id, self._version = 1, 0
+        self._next_row_id, self._version, self.memory_limit = 1, 0, DEFAULT_STEP_MEMORY_BYTES
         self.restart_workers(worker_count)
 
     def list_mirrors(self):
@@ -68,7 +70,7 @@ class GroupCluster:
         has_partial_moves = any(part.has_partial_moves for part in changes.values())
         threshold = hot_key_row_count or self.hot_key_row_count
         step = Step(self._next_row_id, has_partial_moves, True, {}, self.hot_keys, threshold, fills=fills)
-        results = run_local_step(self.dataflows, step, changes)
+        results = run_local_step(self.dataflows, replace(step, memory_limit=self.memory_limit), changes)
         self._next_row_id = max(result.next_row_id for result in results)
         for dataflow in self.dataflows:
             dataflow.end_version(self._version + 1)

@@ -46,6 +46,7 @@ _NUMBER_FUNCTIONS = {
 _MAX_LIST_LENGTH, _MAX_ROUNDED_DIGIT_COUNT = 16, 15
 _MAX_SCALED_DOUBLE = 2**44
 _MAX_DOUBLE_LENGTH = 300  # A shorter text can neither overflow nor underflow.
+_LARGE_STRING = pa.large_string()
 _NONFINITE_TEXTS = ("NaN", "Infinity", "-Infinity")
 
 
@@ -91,7 +92,9 @@ def _get_type(node: _Node) -> _Type:
 
 
 def _get_magnitude(value: _Value) -> int:
-    return max(-int(value.data.min()), int(value.data.max())) if value.data.ndim else abs(int(value.data))
+    if (data := value.data).ndim == 0:
+        return abs(int(data))
+    return max(-data.item(data.argmin()), data.item(data.argmax()))  # A third of the fixed cost of `min`.
 
 
 @functools.cache
@@ -103,7 +106,7 @@ def _create_null(sql_type: _Type) -> _Value:
 def _read_array(array: pa.Array, sql_type: _Type) -> _Value:
     validity = get_validity(array) if array.null_count else np.True_
     if sql_type == _TEXT:
-        return _Value(sql_type, array.cast(pa.large_string()), validity)
+        return _Value(sql_type, array if array.type == _LARGE_STRING else array.cast(_LARGE_STRING), validity)
     data = get_values(array)
     if data.itemsize == 16:
         data, high = data.view(np.int64).reshape(-1, 2).T

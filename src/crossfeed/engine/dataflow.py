@@ -80,7 +80,7 @@ class Dataflow:
                 self.operators[name] = previous.pop(name) if is_kept else constructors[name]()
         for operator in previous.values():
             operator.close()
-        JoinOperator.choose_driver_filters(o for o in self.operators.values() if isinstance(o, JoinOperator))
+        JoinOperator.plan_searches(o for o in self.operators.values() if isinstance(o, JoinOperator))
 
     def get_held_range(self, relation_name: str) -> PartitionRange:
         """Return the partitions of a relation that this dataflow holds."""

@@ -110,7 +110,7 @@ class StepContext:
         self.watermarks: dict[str, int] = {}
         self._router = router
         self._shared_searches: dict[Hashable, Tuples] = {}
-        self._reserved_size = self._max_search_size = self._measured_search_count = 0
+        self._reserved_size = self._search_size_bound = self._measured_search_count = 0
 
     def take_staged_rows(self, mirror_name: str) -> Received | None:
         """Remove and return what this range has received for a mirror, if the step's inputs were staged."""
@@ -127,13 +127,18 @@ class StepContext:
         """Return the results that stages share, without the oldest if they exceed the memory limit."""
         searches = self._shared_searches
         added = itertools.islice(reversed(searches.values()), len(searches) - self._measured_search_count)
-        self._max_search_size += _measure_searches(added)
-        while self._max_search_size > 2 * self.step.memory_limit:
-            self._max_search_size = _measure_searches(searches.values())
-            if self._max_search_size > 2 * self.step.memory_limit:
+        self._search_size_bound += _measure_searches(added)
+        while self._search_size_bound > 2 * self.step.memory_limit:
+            self._search_size_bound = _measure_searches(searches.values())
+            if self._search_size_bound > 2 * self.step.memory_limit:
                 del searches[next(iter(searches))]
         self._measured_search_count = len(searches)
         return searches
+
+    @property
+    def max_search_size(self) -> int:
+        """The bytes of the slots that one of the shared searches may have."""
+        return 2 * self.step.memory_limit // _SHARED_SIZE_FACTOR
 
     @property
     def has_free_memory(self) -> bool:

@@ -104,7 +104,7 @@ class DeltaJoin:
 
     Stages that start with the same joins find those tuples once, in `shared_searches`. They must all see the
     relations' own deltas, without a fill, copies or an `input_delta`.
-    Only a result that is one batch is shared.
+    Only a result that is one batch is shared, and up to `max_shared_size` bytes of a fan-out's left tuples.
 
     If the caller `alternates` between deleted and added batches, both use one search for the left tuples of
     an input whose rows were only updated.
@@ -123,7 +123,9 @@ class DeltaJoin:
         alternates: bool = False,
         input_delta: InputDelta | None = None,
         driver_filter: DriverFilter | None = None,
+        max_shared_size: int = 0,
     ) -> None:
+        self._max_shared_size = max_shared_size
         self._driver_filter = driver_filter
         self._input_delta = input_delta
         self._alternates = alternates
@@ -165,8 +167,7 @@ class DeltaJoin:
         tuples, batches = peek_single(batches, [NO_SLOTS] * (right + 1))
         if tuples and len(tuples[0]):
             self._reader.cache_columns(tuples)
-        is_filter_proven = self.evaluator.proven_filter is self._driver_filter
-        if tuples and prefix and is_filter_proven and not self._has_excluded_tuples:
+        if tuples and prefix and self._is_shareable():
             self._shared_searches[key] = tuples
         return batches
 
@@ -223,10 +224,30 @@ class DeltaJoin:
             if self._alternates and is_small and not (is_selective or self._joins[right].pruning_columns):
                 old, new = index.read_keys(delta.deleted), index.read_keys(delta.added)
                 if all(map(pa.Array.equals, old.arrays, new.arrays)):
-                    self._left_batches[right] = duplicate_batches(
-                        self._probe_left(right, new, uses_conditions=True)
-                    )
+                    self._left_batches[right] = duplicate_batches(self._probe_left_once(right, new))
         return self._left_batches[right]
+
+    def _probe_left_once(self, right: int, keys: JoinKeys) -> Iterator[_Matches]:
+        """Like `_probe_left` for the keys of added(R), but stages also share a result of several batches."""
+        prefix = self._reader.unconditional_prefixes.get(right)
+        key = "left", prefix, self._driver_filter and self._driver_filter.key
+        if prefix and (shared := self._shared_searches.get(key)):
+            width = right + 1
+            yield from ((shared[i], shared[i + 1 : i + width]) for i in range(0, len(shared), width))
+            return
+        arrays, free_size = list[Indexes](), self._max_shared_size if prefix else 0
+        for origins, tuples in self._probe_left(right, keys, uses_conditions=True):
+            if (free_size := free_size - origins.nbytes * (right + 1)) > 0:
+                arrays += [origins, *tuples]
+            else:
+                arrays.clear()
+            yield origins, tuples
+        if arrays and self._is_shareable():
+            self._shared_searches[key] = arrays
+
+    def _is_shareable(self) -> bool:
+        """Return whether every stage with the same joins and driver filter has the results so far."""
+        return self.evaluator.proven_filter is self._driver_filter and not self._has_excluded_tuples
 
     def _split_by_key(self, right: int, slots: Indexes) -> Iterator[Indexes]:
         """Yield batches of `slots` of the input `right`, with all rows of a key in one."""
@@ -324,7 +345,8 @@ class DeltaJoin:
         states = self._relations[len(tuples)].states
         # A padded tuple is unchanged only if it has no match in either state.
         for indexes, extended in self._join_next(tuples, BEFORE_OR_AFTER_STEP, uses_conditions):
-            if not (is_unchanged := (extended[-1] < 0) | UNCHANGED[states[extended[-1]]]).all():
+            is_unchanged = (extended[-1] < 0) | UNCHANGED.take(states.take(extended[-1]))
+            if np.count_nonzero(is_unchanged) < len(is_unchanged):
                 indexes, extended = indexes[is_unchanged], take_tuples(extended, is_unchanged)
             yield from self._extend_unchanged(origins[indexes], extended, input_count, uses_conditions)
 
@@ -339,7 +361,7 @@ class DeltaJoin:
         if single and not join.condition:
             origins, slots = single
             keeps_all = join.kind == "left" or len(origins) == tuple_count
-            if keeps_all and not (origins[1:] == origins[:-1]).any():
+            if keeps_all and not np.count_nonzero(origins[1:] == origins[:-1]):
                 # Each tuple gives one result, so the arrays of `tuples` need no copy.
                 padded = pad_tuples(tuples)
                 padded[-1][origins] = slots

@@ -172,9 +172,8 @@ class TupleReader:
 
     def select_tuples(self, tuples: Tuples, is_selected: Mask) -> Tuples:
         """Like `take_tuples`, but the result takes its columns from those that are cached for `tuples`."""
-        if is_selected.all():
+        if len(indexes := is_selected.nonzero()[0]) == len(is_selected):
             return tuples
-        indexes = is_selected.nonzero()[0]
         pairs = zip(self.relations, tuples, strict=False)
         return [relation.column_cache.select_slots(slots, indexes) for relation, slots in pairs]
 

@@ -62,8 +62,10 @@ class UpdateFilter:
         deleted_rows, added_rows = shared_searches[key][:2]
         is_equal = np.ones(len(deleted_rows), np.bool_)
         for index, name in self._compared_columns:
+            if deleted[index] is added[index] and deleted_rows is added_rows:
+                continue
             if (column_key := (key, index, name)) not in shared_searches:
-                if not is_equal.any():
+                if not np.count_nonzero(is_equal):
                     return deleted, added
                 relation = self._reader.relations[index]
                 old, new = (relation.read_column(name, tuples[index]) for tuples in (deleted, added))
@@ -73,6 +75,8 @@ class UpdateFilter:
                     is_column_equal = compare_arrays(old, take_arrays([new], added_rows)[0], deleted_rows)
                 shared_searches[column_key] = [is_column_equal, *arrays]
             is_equal &= shared_searches[column_key][0].view(np.bool_)
+        if not np.count_nonzero(is_equal):
+            return deleted, added
         is_deleted, is_added = np.ones(len(deleted[0]), np.bool_), np.ones(len(added[0]), np.bool_)
         is_deleted[deleted_rows] = is_added[added_rows] = ~is_equal
         return self._reader.select_tuples(deleted, is_deleted), self._reader.select_tuples(added, is_added)

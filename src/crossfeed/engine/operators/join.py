@@ -26,7 +26,14 @@ from crossfeed.engine.joins.limited_join import LimitedJoin
 from crossfeed.engine.joins.lineage import Lineage
 from crossfeed.engine.joins.period_changes import PeriodChanges
 from crossfeed.engine.joins.tuple_evaluator import EvaluatedTuples, TupleEvaluator
-from crossfeed.engine.joins.tuples import DriverFilter, TupleReader, Tuples, find_driver_filter, peek_single, split_tuples
+from crossfeed.engine.joins.tuples import (
+    DriverFilter,
+    TupleReader,
+    Tuples,
+    find_driver_filter,
+    peek_single,
+    split_tuples,
+)
 from crossfeed.engine.joins.unchanged_tuples import UpdateFilter
 from crossfeed.engine.operators.base import Operator, RangeState
 from crossfeed.engine.relations.layout import get_lineage_name
@@ -92,6 +99,7 @@ class JoinOperator(Operator):
         period = None if self._lineage else find_period_join(state.plan, stage)
         self._periods = period and PeriodChanges(period, reader, state.evaluator)
         self._driver_filter: DriverFilter | None = None
+        self._has_common_join = False
         self._no_tuples = [NO_SLOTS] * len(stage.inputs)
         self._update_filter = UpdateFilter(reader)
         self._finds_candidates = bool(self._lineage) and any(map(reader.is_selective, reader.joins))
@@ -112,7 +120,7 @@ class JoinOperator(Operator):
         reader.relations[0].column_cache.shared_names.update([PARTITION_COLUMN] * self._drops_unchanged)
 
     @staticmethod
-    def choose_driver_filters(operators: Iterable["JoinOperator"]) -> None:
+    def plan_searches(operators: Iterable["JoinOperator"]) -> None:
         """Evaluate a filter on input 0 before the joins, if all `operators` with the same first join have it.
 
         Otherwise one shared search without the filters costs less than a search for each.
@@ -126,6 +134,7 @@ class JoinOperator(Operator):
             is_common = len({item and item.key for item in filters.values()}) == 1
             for operator, driver_filter in filters.items():
                 operator._driver_filter = driver_filter if is_common else None
+                operator._has_common_join = len(filters) > 1
 
     def list_inputs(self, step: Step) -> Sequence[str]:
         return self._stage.inputs
@@ -189,6 +198,7 @@ class JoinOperator(Operator):
             not self._finds_candidates,
             input_delta,
             self._driver_filter,
+            context.max_search_size if is_shared and self._has_common_join else 0,
         )
         if self._stage.match_limit and self._lineage:
             return self._find_limited_changes(self._lineage, driver, join.evaluator, batch_row_count)

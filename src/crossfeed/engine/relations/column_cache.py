@@ -49,9 +49,11 @@ class ColumnCache:
             self._entries[id(selected)] = _Entry(self._watch_slots(selected), {}, {}, slots, indexes)
         return selected
 
-    def concatenate_slots(self, *parts: Indexes) -> Indexes:
-        slots = np.concatenate(parts)
-        if all(id(part) in self._entries for part in parts):
+    def concatenate_slots(self, first: Indexes, second: Indexes) -> Indexes:
+        """The records of equal arrays, as a fan-out has for its unchanged inputs, are read once."""
+        slots, is_cached = np.concatenate([first, second]), {id(first), id(second)} <= self._entries.keys()
+        if is_cached or np.array_equal(first, second):
+            parts = first, second if is_cached else first
             self._entries[id(slots)] = _Entry(self._watch_slots(slots), {}, {}, parts=parts)
         return slots
 
@@ -69,8 +71,10 @@ class ColumnCache:
     def _read_missing(self, names: list[str], slots: Indexes, entry: _Entry, table: IndexedTable) -> None:
         columns, decoders = entry.columns, entry.decoders
         if entry.parts:
-            parts = [self.read_columns(names, part, table) for part in entry.parts]
-            columns.update(zip(names, map(pa.concat_arrays, zip(*parts, strict=True)), strict=True))
+            first, second = entry.parts
+            old = self.read_columns(names, first, table)
+            new = old if second is first else self.read_columns(names, second, table)
+            columns.update(zip(names, map(pa.concat_arrays, zip(old, new, strict=True)), strict=True))
         elif entry.parent is not None:
             is_dense = 2 * len(slots) >= len(entry.parent)
             if taken := [name for name in names if is_dense or self._has_column(name, entry.parent)]:

@@ -106,7 +106,8 @@ class Relation(IndexedTable):
 
     def list_error_slots(self) -> Indexes:
         """Return the rows that have an error and exist after the step."""
-        return self.error_slots[AFTER_STEP[self.states[self.error_slots]]]
+        slots = self.error_slots
+        return slots[AFTER_STEP[self.states[slots]]] if len(slots) else slots
 
     def has_errors(self, slots: Indexes) -> bool:
         arrays = self.read_columns(self._error_names, slots) if len(self.error_slots) else ()
