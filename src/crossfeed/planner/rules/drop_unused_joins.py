@@ -35,10 +35,21 @@ def _drop_joins(plan: Plan, stage: Stage, row_counts: Mapping[str, int]) -> Stag
             join.kind == "left"
             and not (join.condition or join.pruning_columns or right in stage.key_inputs)
             and all(column.input_index != right for column in list_used_columns(stage))
+            and all(_is_source_column(plan, stage.inputs[join.left_input], n) for n in join.left_columns)
             and _is_small_table(plan, stage.inputs[right], row_counts, max_row_count)
         ):
             stage = rearrange_inputs(stage, [i for i in range(len(stage.inputs)) if i != right], {})
     return stage
+
+
+def _is_source_column(plan: Plan, relation: str, name: str) -> bool:
+    """A computed key keeps its join, so that an expression which fails still stops the view."""
+    if not (stage := next((item for item in plan.join_stages if item.name == relation), None)):
+        return any(mirror.name == relation for mirror in plan.mirrors)
+    [expression] = (output.expression for output in stage.outputs if output.column.name == name)
+    return expression.is_column and all(
+        _is_source_column(plan, stage.inputs[item.input_index], item.name) for item in expression.arguments
+    )
 
 
 def _is_small_table(plan: Plan, name: str, row_counts: Mapping[str, int], max_row_count: int) -> bool:
