@@ -10,15 +10,14 @@ import mmap
 import os
 import pickle
 import threading
+import weakref
 from collections import defaultdict, deque
 from functools import cache
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import DTypeLike
-
-ValueT = TypeVar("ValueT")
 
 MIN_SHARED_BYTES = 2048
 """A smaller array is private, and readers get copies."""
@@ -48,6 +47,8 @@ class SharedMapping:
         self._mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ | mmap.PROT_WRITE * is_writable)
         self._mapping.madvise(mmap.MADV_DONTDUMP)  # A core dump would allocate every page.
         self.address, self.size = get_buffer_address(self._mapping), len(self._mapping)
+        with _mappings_lock:
+            _mappings.add(self)
 
     def find_offset(self, buffer: Any) -> int | None:
         """Return where `buffer` starts in the file, or None if it is in other memory."""
@@ -91,6 +92,8 @@ class _Extent(MemoryRange):
         self._heap.free_extent(self._address, self._capacity)
 
 
+_mappings: weakref.WeakSet[SharedMapping] = weakref.WeakSet()
+_mappings_lock = threading.Lock()
 _create_heap = cache(SharedHeap)
 _creation_lock = threading.Lock()
 os.register_at_fork(after_in_child=_create_heap.cache_clear)
@@ -123,6 +126,19 @@ def copy_to_shared(array: np.ndarray) -> np.ndarray:
     return result
 
 
+def write_shared_array(array: np.ndarray, data: memoryview) -> None:
+    """Copy `data` to the start of `array`, also if this process maps it read-only. Raises OSError."""
+    assert data.nbytes <= array.nbytes
+    with _mappings_lock:
+        mappings = list(_mappings)
+    [(descriptor, offset)] = (
+        (item.descriptor, offset) for item in mappings if (offset := item.find_offset(array)) is not None
+    )
+    written_size = 0
+    while written_size < data.nbytes:
+        written_size += os.pwrite(descriptor, data[written_size:], offset + written_size)
+
+
 def share_buffer(buffer: pickle.PickleBuffer) -> np.ndarray:
     """Return the bytes of `buffer`, as a copy unless they are in the shared heap."""
     data = np.frombuffer(buffer.raw(), np.uint8)
@@ -137,11 +153,6 @@ def share_array(array: pa.Array) -> pa.Array:
         for item in array.buffers()
     ):
         return array
-    return share_value(array)
-
-
-def share_value(value: ValueT) -> ValueT:
-    """Return a copy of `value` whose large buffers are in the shared heap."""
     buffers: list[pickle.PickleBuffer] = []
-    data = pickle.dumps(value, 5, buffer_callback=buffers.append)
+    data = pickle.dumps(array, 5, buffer_callback=buffers.append)
     return pickle.loads(data, buffers=map(share_buffer, buffers))

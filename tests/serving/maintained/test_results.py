@@ -247,5 +247,5 @@ def test_result_is_kept_in_shared_memory(gateway):
     with gateway.connect() as connection:
         warm_up(gateway, connection, "SELECT id, sum(quantity) FROM events GROUP BY 1")
     [entry] = get_version(gateway).results._stored.values()
-    groups = entry.result.data[0]
+    groups = entry.result.data.unpack_value()[0]
     assert None not in map(get_shared_heap().find_offset, [groups.keys, groups.buckets, *groups.columns])

@@ -6,12 +6,15 @@ import random
 import weakref
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from crossfeed.model.errors import CacheCorruptionError
+from crossfeed.serving.maintained.result_sharing import share_result, unpack_result
 from crossfeed.serving.shared_memory import SharedMapping, allocate_shared, get_shared_heap
 from crossfeed.serving.store.buffers import BufferPool
-from crossfeed.serving.store.sharing import Publisher, Subscriber, Update
+from crossfeed.serving.store.result_registry import ResultRegistry, StoredResult
+from crossfeed.serving.store.sharing import Publisher, Subscriber, Update, call_owner
 from tests.serving.store.reference import ComparedTable, build_binary
 from tests.serving.store.test_tables import CUSTOMER, NOTE, VIEW, select_orders
 
@@ -167,3 +170,31 @@ def test_damaged_file_is_never_given_to_a_reader(context, tmp_path, replication)
     with pytest.raises(CacheCorruptionError):
         table.check_groups([], [NOTE], [])
     assert table.table.is_damaged
+
+
+@pytest.mark.parametrize("length", [10, 100_001])
+def test_reader_stores_a_result_that_stays_valid_until_its_last_use(context, tmp_path, replication, length):
+    def build_result(sequence):
+        numbers = np.arange(length) + sequence
+        data = numbers, numbers.astype(np.int8), pa.array(numbers).cast(pa.string())
+        return StoredResult(entry_key, sequence, frozenset(), frozenset(), length, data, frozenset(), True)
+
+    def load_result():
+        result = unpack_result(call_owner(registry, ResultRegistry.get_result, entry_key, 0))
+        expected = build_result(result.sequence)
+        assert all(map(np.array_equal, result.data, expected.data))
+        return result
+
+    reader, entry_key = replication.readers[0], (b"", (), ())
+    reader.notify_writer = reader.call_writer
+    table = ComparedTable(context, BufferPool(tmp_path, 2**30), VIEW)
+    versions = [table.table.freeze_version() for _ in range(4)]
+    replication.publisher.set_roots({"orders": versions[-1]})
+    registry = reader.roots["orders"].results
+    share_result(registry, build_result(versions[1].sequence), is_new=True)
+    held = load_result()
+    for index, expected_index in [(0, 1), (2, 2), (3, 3)]:
+        share_result(registry, build_result(versions[index].sequence), is_new=False)
+        replication.send_reports()
+        assert load_result().sequence == versions[expected_index].sequence
+    assert all(map(np.array_equal, held.data, build_result(held.sequence).data))

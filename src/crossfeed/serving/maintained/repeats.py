@@ -7,8 +7,9 @@ import pyarrow as pa
 from crossfeed.serving.maintained.groups import Groups
 from crossfeed.serving.maintained.log_scans import LogScan
 from crossfeed.serving.maintained.measures import MeasureList
+from crossfeed.serving.maintained.result_sharing import share_result, unpack_result
 from crossfeed.serving.store.result_registry import ResultRegistry, StoredResult
-from crossfeed.serving.store.sharing import call_owner, notify_owner
+from crossfeed.serving.store.sharing import call_owner
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.usage import Method, add_usage
 
@@ -44,7 +45,7 @@ class RepeatedScan:
                 version.results, ResultRegistry.get_result, result.entry_key, self._take_saved_row_count()
             )
             if shared and shared.sequence > result.sequence:
-                result, store_distance = shared, _LOOKUP_VERSION_COUNT // 2
+                result, store_distance = unpack_result(shared), _LOOKUP_VERSION_COUNT // 2
                 self._shared_sequence = shared.sequence
         if result.byte_count > 2 * self.byte_count + MAX_BYTES // 64:
             return None  # Its cache must count its new size.
@@ -60,9 +61,7 @@ class RepeatedScan:
             self._result = result
         if result.sequence - self._shared_sequence >= store_distance:
             self._shared_sequence = result.sequence
-            notify_owner(
-                version.results, ResultRegistry.store_result, result, False, self._take_saved_row_count()
-            )
+            share_result(version.results, result, False, self._take_saved_row_count())
         add_usage(Method.MAINTAINED_RESULT)
         return self._measures.build_table(groups)
 

@@ -24,6 +24,7 @@ from crossfeed.serving.maintained.extrema import recompute_extrema
 from crossfeed.serving.maintained.groups import Combination, Groups, combine_groups, scan_groups
 from crossfeed.serving.maintained.log_scans import LogScan
 from crossfeed.serving.maintained.measures import MeasureList
+from crossfeed.serving.maintained.result_sharing import share_result, unpack_result
 from crossfeed.serving.maintained.rollups import RollupUse, plan_rollup_uses
 from crossfeed.serving.scan.aggregation import compute_groups
 from crossfeed.serving.scan.deltas import compute_delta
@@ -148,6 +149,7 @@ class MaintainedScan:
         advice = call_owner(
             self._registry, ResultRegistry.get_advice, requests, self._scan.max_row_count, ChangeLog
         )
+        advice = advice._replace(result=advice.result and unpack_result(advice.result))
         if advice.request_index:
             use, rollup_request = uses[advice.request_index - 1], requests[advice.request_index]
             try:
@@ -250,7 +252,7 @@ class MaintainedScan:
         distance = self._version.sequence - result.sequence
         max_bytes = max(_STORED_BYTES_PER_DELTA_ROW * row_count, _STORED_BYTES_PER_VERSION * distance)
         if distance > 0 and result.byte_count <= max_bytes:
-            notify_owner(self._registry, ResultRegistry.store_result, updated, False)
+            share_result(self._registry, updated, is_new=False)
         return updated
 
     def _apply_pinned_delta(
@@ -329,7 +331,7 @@ class MaintainedScan:
             request.columns,
             self._needs_pin,
         )
-        notify_owner(self._registry, ResultRegistry.store_result, result, True)
+        share_result(self._registry, result, is_new=True)
         return groups
 
 

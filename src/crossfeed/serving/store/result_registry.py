@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 import numpy as np
 
 from crossfeed.model.plan import InputColumn
-from crossfeed.serving.shared_memory import share_value
+from crossfeed.serving.shared_memory import allocate_shared
 from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.store.buffers import BufferGroup, BufferPool
 from crossfeed.serving.store.fact_table import FactChanges
@@ -28,7 +28,7 @@ if TYPE_CHECKING:
 
 _BUDGET_SHARE = 0.125  # Of `BufferPool.max_bytes`, for results, and as much again for pinned rows.
 _MAX_RESULT_SHARE = 0.1  # Of the budget.
-_MAX_RESULT_BYTES = 128 << 20  # The writer copies a result, and applies no version meanwhile.
+_MAX_RESULT_BYTES = 128 << 20  # A query copies its result each time that it updates it.
 _MAX_ENTRY_COUNT = 20_000
 _HALF_LIFE_LOOKUP_COUNT = 20_000
 _BUILD_TIMEOUT_SECONDS = 30
@@ -75,9 +75,10 @@ class Request(NamedTuple):
 
 
 class StoredResult(NamedTuple):
-    """`data` is opaque, and is the result at the version `sequence`, of a scan that reads `columns`.
+    """`data` is the result at the version `sequence`, of a scan that reads `columns`.
 
-    It `needs_pin` if the kernel cannot run its scan on the change log.
+    It `needs_pin` if the kernel cannot run its scan on the change log. In the registry, `data` is a
+    `PackedValue`.
     """
 
     entry_key: Hashable
@@ -130,6 +131,22 @@ class _Entry:
     @property
     def density(self) -> float:
         return self.saved_row_count / (self.result.byte_count if self.result else 1)
+
+
+class ResultExtent(SharedObject):
+    """Memory for a result's `PackedValue`, which a reader fills. A replica has only `array`."""
+
+    def __init__(self, size: int, store_result: Callable[[np.ndarray], None]) -> None:
+        self.array = allocate_shared(size, np.uint8)
+        self._store_result = store_result
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {"array": self.array}
+
+    @mark_short_call
+    def store_result(self) -> None:
+        """`array` must not change after this call."""
+        self._store_result(self.array)
 
 
 class ResultRegistry(SharedObject):
@@ -238,13 +255,24 @@ class ResultRegistry(SharedObject):
                 self._log_columns(requests[advice.request_index].columns)
             return advice
 
-    def store_result(self, result: StoredResult, is_new: bool, saved_row_count: int = 0) -> None:
-        """Keep `result`, unless there is a later one or its memory has a better use."""
-        result = share_value(result)  # Each lookup would otherwise copy it, under the publisher's lock.
+    @mark_short_call
+    def allocate_extent(
+        self, size: int, result: StoredResult, is_new: bool, saved_row_count: int
+    ) -> ResultExtent | None:
+        """Prepare `store_result` for a result that lacks its extent, unless that would refuse it."""
+
+        def store_result(array: np.ndarray) -> None:
+            self.store_result(result._replace(data=result.data._replace(extent=array)), is_new, 0)
+
         with _lock:
-            entry = self._entries.setdefault(result.entry_key, _Entry())
-            entry.saved_row_count += saved_row_count
-            if not is_new and (not entry.result or entry.result.sequence >= result.sequence):
+            is_accepted = self._find_replaced_entry(result, is_new, saved_row_count)
+        return ResultExtent(size, store_result) if is_accepted else None
+
+    @mark_short_call
+    def store_result(self, result: StoredResult, is_new: bool, saved_row_count: int) -> None:
+        """Keep `result`, unless there is a later one or its memory has a better use."""
+        with _lock:
+            if not (entry := self._find_replaced_entry(result, is_new, saved_row_count)):
                 return
             entry.build_deadline = 0
             needs_pin = result.needs_pin or not self._is_logged(result)
@@ -265,6 +293,7 @@ class ResultRegistry(SharedObject):
             self._evict_results()
             self._update_pins()
 
+    @mark_short_call
     def discard_result(self, entry_key: Hashable, is_useless: bool) -> None:
         """Forget a result or a build. If `is_useless`, wait for more scans before the next attempt."""
         with _lock:
@@ -275,6 +304,12 @@ class ResultRegistry(SharedObject):
                 entry.retry_factor *= _RETRY_FACTOR**2
                 entry.measure_data.clear()
             self._update_pins()
+
+    def _find_replaced_entry(self, result: StoredResult, is_new: bool, saved_row_count: int) -> _Entry | None:
+        """Count the saved rows. Return None for an update of a result that is dropped, or is not older."""
+        entry = self._entries.setdefault(result.entry_key, _Entry())
+        entry.saved_row_count += saved_row_count
+        return entry if is_new or (entry.result and entry.result.sequence < result.sequence) else None
 
     def _log_columns(self, columns: frozenset[InputColumn]) -> None:
         self._logged_columns = columns.union(self._logged_columns or ())
