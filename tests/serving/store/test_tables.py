@@ -1,6 +1,7 @@
 import gc
 import random
 import threading
+from concurrent.futures import Future
 
 import pyarrow as pa
 import pytest
@@ -311,3 +312,40 @@ def test_dense_join_key_its_slot_and_an_equal_hidden_key_are_stored_once(table):
     table.check_rows()
     table.change_rows("orders", "id1 % 2 = 0")
     table.check_rows([build_binary(CUSTOMER, ">", "1000")])
+
+
+@pytest.mark.parametrize("finish_interval", [1, 5, 100])
+def test_merges_in_the_background_keep_later_changes(context, pool, monkeypatch, finish_interval):
+    """Meanwhile rows and whole segments are deleted, their numbers are reused, and slots are renumbered."""
+
+    class DeferredFuture(Future):
+        def result(self):
+            return self.function()
+
+    def submit_merge(function):
+        futures.append(future := DeferredFuture())
+        future.function = function
+        return future
+
+    monkeypatch.setattr("crossfeed.serving.store.fact_table._MIN_BACKGROUND_ROW_COUNT", 1000)
+    monkeypatch.setattr("crossfeed.serving.store.fact_table._MIN_DEFERRED_MERGE_ROW_COUNT", 1)
+    monkeypatch.setattr("crossfeed.serving.store.fact_table._MAX_MERGE_COUNT", 2)
+    monkeypatch.setattr("crossfeed.serving.store.stored_table._MIN_RENUMBERING_ROW_COUNT", 28_000)
+    table, futures, held = ComparedTable(context, pool, VIEW), [], []
+    monkeypatch.setattr(table.table.fact._merge_executor, "submit", submit_merge)
+    table.change_rows("tiers", insert_query="SELECT i, 997 * i % 900, 'tier ' || i % 3 FROM range(90) t(i)")
+    table.change_rows("orders", insert_query=select_orders(0, 25_000, "hash(i) % 1000"))
+    for step in range(70):
+        start = 25_000 + 900 * step
+        emptied = f"id1 BETWEEN {start - 2700} AND {start - 1801} AND {step % 3 == 0}"
+        inserted = select_orders(start, start + 900, "hash(i) % 1000")
+        table.change_rows("orders", f"hash(id1, {step}) % 60 = 0 OR {emptied}", inserted)
+        while step % finish_interval == 0 and futures:
+            futures.pop().set_result(None)
+        if step % 10 == 9:
+            held.append((table.version, table.read_expected()))
+    assert len(table.version.fact.segments) < 40
+    for version, expected in held:
+        assert table.read_actual(version) == expected
+    table.change_rows("orders", "id1 % 2 = 0")
+    table.check_rows()

@@ -12,6 +12,7 @@ import itertools
 import weakref
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import cached_property, partial
 from typing import NamedTuple
@@ -19,7 +20,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, is_variable_width
+from crossfeed.columnar.arrays import Indexes, Mask, is_variable_width
 from crossfeed.model.concurrency import count_cores, map_in_threads
 from crossfeed.model.errors import DataError
 from crossfeed.serving.store.buffers import BufferGroup
@@ -59,6 +60,9 @@ _LONG_HOLD_VERSION_COUNT = 200
 _MERGED_ROWS_PER_CHANGE = 3
 """Steady changes need 2.5. With more, a node that is behind spends its time on merges, and falls further."""
 _MIN_THREADED_MERGE_ROW_COUNT, _MAX_MERGE_THREAD_COUNT = 2**17, 4
+_MIN_DEFERRED_MERGE_ROW_COUNT = 2**14
+_MAX_MERGE_COUNT = 8
+"""With more in the background, a version waits for the oldest."""
 
 _ColumnParts = Sequence[ColumnValues]
 """Consecutive parts of one column, in one form."""
@@ -116,6 +120,14 @@ class _BuiltRows(NamedTuple):
     chunks: list[ColumnChunk]
     rows: Indexes
     hashes: Indexes
+    sort_index: int | None
+
+
+class _Merge(NamedTuple):
+    """`future` has the rows of `segments` that were live when it was submitted."""
+
+    segments: Sequence[ColumnSegment]
+    future: Future[list[_BuiltRows]]
 
 
 class FactTable:
@@ -138,6 +150,8 @@ class FactTable:
         self.key_index: KeyIndex | None = KeyIndex(key_count)
         self.changes: FactChanges | None = None
         self._index_build: BackgroundIndexBuild | None = None
+        self._merges: deque[_Merge] = deque()
+        self._merge_executor = ThreadPoolExecutor(1, "merge")
         self._bitmaps = DeleteBitmaps()
         self._filter_counts = FilterCounts()
         self._changed_count = 0
@@ -207,26 +221,35 @@ class FactTable:
             raise DataError(f"a version deletes {len(keys[0])} keys, of which the view has {len(addresses)}")
         if self.changes:
             self.changes.removed.append((self._segments.copy(), addresses))
-        self._bitmaps.delete_rows(addresses)
+        self._delete_rows(addresses)
         self._changed_count += len(addresses)
-        counts = np.bincount(addresses // MAX_SEGMENT_ROW_COUNT)
-        for number, count in zip(np.flatnonzero(counts).tolist(), counts[counts > 0].tolist(), strict=True):
-            segment = self._segments[number]
-            self._live_counts[segment] -= count
-            if not self._live_counts[segment]:
-                self._remove_segment(segment)
 
     def merge_segments(self) -> None:
-        """Do the merges that are due, up to an amount that follows the changes since the last call."""
+        """Start the merges that are due, up to an amount that follows the changes since the last call.
+
+        Those of a large table run in the background, except in a bulk load, and a later call applies them.
+        """
         self._choose_sort_index()
+        is_deferring = (
+            self.row_count >= _MIN_BACKGROUND_ROW_COUNT and self._changed_count < _MIN_BULK_ROW_COUNT
+        )
         row_budget, self._changed_count = 1 + _MERGED_ROWS_PER_CHANGE * self._changed_count, 0
         oldest = self._versions[0]() if len(self._versions) >= _LONG_HOLD_VERSION_COUNT else None
         held = set(oldest.segments if oldest else ())
-        while row_budget > 0 and (
-            segments := choose_segments_to_merge(self._live_counts, self._sort_index, held)
-        ):
-            row_budget -= sum(self._live_counts[segment] for segment in segments)
-            self._rewrite_segments(segments)
+        while row_budget > 0:
+            while self._merges and (self._merges[0].future.done() or len(self._merges) > _MAX_MERGE_COUNT):
+                merge = self._merges.popleft()
+                self._replace_segments(merge.segments, merge.future.result())
+            merging = {segment for merge in self._merges for segment in merge.segments}
+            live_counts = {item: count for item, count in self._live_counts.items() if item not in merging}
+            if not (segments := choose_segments_to_merge(live_counts, self._sort_index, held)):
+                return
+            row_budget -= (row_count := sum(live_counts[segment] for segment in segments))
+            build_rows = self._prepare_merge(segments)
+            if is_deferring and row_count >= _MIN_DEFERRED_MERGE_ROW_COUNT:
+                self._merges.append(_Merge(segments, self._merge_executor.submit(build_rows)))
+            else:
+                self._replace_segments(segments, build_rows())
 
     def build_index(self, expected_row_count: int) -> None:
         self.key_index = None  # Its memory is freed first.
@@ -249,6 +272,7 @@ class FactTable:
         The results may equal the column at `source_index`, and then share its memory.
         """
         self.changes = None
+        self._merges.clear()  # Their rows have the old words.
         for number, old in self._segments.items():
             words = new_words[np.maximum(old.chunks[index].read_values(), -1) + 1]
             source = old.chunks[source_index] if source_index is not None else None
@@ -310,8 +334,9 @@ class FactTable:
         self, columns: Sequence[_ColumnParts], rows: Indexes, thread_count: int = 0
     ) -> Iterator[_BuiltRows]:
         """Sort the ascending `rows` of `columns`, and encode them."""
-        if self._sort_index is not None and isinstance(columns[self._sort_index][0], np.ndarray):
-            words = _gather_values(columns[self._sort_index], rows)
+        sort_index = self._sort_index  # Another thread may change it.
+        if sort_index is not None and isinstance(columns[sort_index][0], np.ndarray):
+            words = _gather_values(columns[sort_index], rows)
             if (words[1:] < words[:-1]).any():
                 rows = rows.take(np.argsort(words))
         for part in _split_rows(columns, rows):
@@ -324,15 +349,15 @@ class FactTable:
             chunks = build_chunks(self._buffers, values, keys)
             # Until there are queries, plain strings are evicted first, and the sort column last.
             for index, chunk in enumerate(chunks):
-                chunk.buffer.use_count += isinstance(chunk, WordChunk) + (index == self._sort_index)
-            yield _BuiltRows(chunks, part, hash_row_keys(keys))
+                chunk.buffer.use_count += isinstance(chunk, WordChunk) + (index == sort_index)
+            yield _BuiltRows(chunks, part, hash_row_keys(keys), sort_index)
 
     def _add_segment(self, built: _BuiltRows) -> Indexes:
         """Return the address of each row."""
         number = next(itertools.filterfalse(self._segments.__contains__, itertools.count()))
         if number >= _MAX_SEGMENT_COUNT:
             raise DataError("the view is too large for one node", "Raise gateway.shard_count.")
-        segment = ColumnSegment(number, len(built.rows), self._sort_index, built.chunks)
+        segment = ColumnSegment(number, len(built.rows), built.sort_index, built.chunks)
         self._segments[number], self._live_counts[segment] = segment, segment.row_count
         self._bitmaps.clear_segment(number)
         if self.key_index:
@@ -343,28 +368,57 @@ class FactTable:
         del self._segments[segment.number], self._live_counts[segment]
         self._bitmaps.clear_segment(segment.number)
 
-    def _rewrite_segments(self, segments: Sequence[ColumnSegment]) -> None:
-        """Dead rows are read too, so that one gather both drops them and sorts the others."""
+    def _prepare_merge(self, segments: Sequence[ColumnSegment]) -> Callable[[], list[_BuiltRows]]:
+        """Return a thread-safe function that encodes the rows of `segments` that are live now."""
 
         def read_column(index: int) -> _ColumnParts:
             parts = [segment.chunks[index].read_values() for segment in segments]
             has_words = all(isinstance(part, np.ndarray) for part in parts)
             return parts if has_words else list(map(encodings[index].decode_values, parts))
 
+        def build_rows() -> list[_BuiltRows]:
+            """Dead rows are read too, so that one gather both drops them and sorts the others."""
+            columns = list(map_in_threads(read_column, indexes, thread_count, len(indexes)))
+            return list(self._build_rows(columns, np.flatnonzero(is_live), thread_count))
+
         encodings, indexes = self._get_encodings(), range(self._key_indexes.stop)
-        is_large = sum(item.row_count for item in segments) >= _MIN_THREADED_MERGE_ROW_COUNT
-        thread_count = min(count_cores(), _MAX_MERGE_THREAD_COUNT) * is_large
-        columns = list(map_in_threads(read_column, indexes, thread_count, len(indexes)))
+        is_live = np.concatenate(list(map(self._get_live_mask, segments)))
+        thread_count = min(count_cores(), _MAX_MERGE_THREAD_COUNT) * (
+            len(is_live) >= _MIN_THREADED_MERGE_ROW_COUNT
+        )
+        return build_rows
+
+    def _replace_segments(self, segments: Sequence[ColumnSegment], parts: Sequence[_BuiltRows]) -> None:
+        """Rows that have been deleted from `segments` since `_prepare_merge` are deleted from `parts` too."""
         addresses = np.concatenate([item.first_address + np.arange(item.row_count) for item in segments])
-        is_live = np.concatenate(list(map(self._bitmaps.current.get_live_mask, segments)))
-        for built in self._build_rows(columns, np.flatnonzero(is_live), thread_count):
+        is_live = np.concatenate(list(map(self._get_live_mask, segments)))
+        for built in parts:
+            if not (is_kept := is_live.take(built.rows)).any():
+                continue
             for index, chunk in enumerate(built.chunks):
                 chunk.buffer.use_count = max(item.chunks[index].buffer.use_count for item in segments)
             new_addresses = self._add_segment(built)
             if self.key_index:
-                self.key_index.move_rows(built.hashes, addresses.take(built.rows), new_addresses)
-        for segment in segments:
+                old_addresses = addresses.take(built.rows[is_kept])
+                self.key_index.move_rows(built.hashes[is_kept], old_addresses, new_addresses[is_kept])
+            self._delete_rows(new_addresses[~is_kept])
+        for segment in filter(self._live_counts.__contains__, segments):
             self._remove_segment(segment)
+
+    def _get_live_mask(self, segment: ColumnSegment) -> Mask:
+        """The number of a segment that has lost all its rows may be that of another by now."""
+        if segment in self._live_counts:
+            return self._bitmaps.current.get_live_mask(segment)
+        return np.zeros(segment.row_count, np.bool_)
+
+    def _delete_rows(self, addresses: Indexes) -> None:
+        self._bitmaps.delete_rows(addresses)
+        counts = np.bincount(addresses // MAX_SEGMENT_ROW_COUNT)
+        for number, count in zip(np.flatnonzero(counts).tolist(), counts[counts > 0].tolist(), strict=True):
+            segment = self._segments[number]
+            self._live_counts[segment] -= count
+            if not self._live_counts[segment]:
+                self._remove_segment(segment)
 
     def _choose_sort_index(self) -> None:
         counts = self._filter_counts.ranges.copy()
