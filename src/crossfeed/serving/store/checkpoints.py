@@ -1,8 +1,8 @@
 """A large view's fact rows on the local disk, from which a restarted node continues instead of loading them.
 
 A checkpoint is a directory with hard links to the files of one version's chunks, and a description of that
-version. Saving writes only the segments that are new. Nothing is synced, because everything has a checksum: a
-checkpoint that a power loss has damaged costs a full load. So does one whose later layers are gone.
+version. Saving writes only the segments that are new. Everything has a checksum, so a checkpoint that a power
+loss has damaged costs a full load. So does one whose later layers are gone.
 A restored table is served only after those layers have brought it to the current version.
 """
 
@@ -41,6 +41,7 @@ _DESCRIPTION_NAME = "checkpoint-format-2"
 _MIN_ROW_COUNT = 20_000_000  # Fewer rows are loaded in about the time that a process takes to start.
 _SAVE_INTERVAL = 60.0
 _PRELOAD_THREAD_COUNT = 4
+_MIN_FLUSHED_BYTES = 1 << 18
 _logger = logging.getLogger(__name__)
 
 
@@ -122,6 +123,7 @@ class StoreCheckpoint:
         self.sequence: int | None = 0 if (directory / _DESCRIPTION_NAME).exists() else None
         self._directory = directory
         self._thread: threading.Thread | None = None
+        self._is_removing = threading.Event()
         self._due_at = 0.0
         self._saved_names: set[str] = set()
 
@@ -227,7 +229,9 @@ class StoreCheckpoint:
         if self._copy:
             self._copy.is_canceled = True
         if self._thread:
+            self._is_removing.set()
             self._thread.join()
+            self._is_removing.clear()
         self._delete_files()
 
     def remove_copy(self) -> None:
@@ -256,7 +260,19 @@ class StoreCheckpoint:
         if (name := file.name.partition(".")[0]) not in self._saved_names:
             with suppress(FileExistsError):
                 os.link(buffer.directory / file.name, self._directory / name)
+                if file.size >= _MIN_FLUSHED_BYTES and not self._is_removing.is_set():
+                    self._flush_file(self._directory / name)
         return file._replace(name=name)
+
+    def _flush_file(self, path: Path) -> None:
+        """Write `path` to the disk now, and then leave the disk idle for as long as that has taken.
+
+        The kernel would write back gigabytes at once, and each commit on the same disk would wait for them.
+        """
+        start_time = time.monotonic()
+        with path.open("rb") as file:
+            os.fdatasync(file.fileno())
+        self._is_removing.wait(time.monotonic() - start_time)
 
     def _restore_buffer(self, buffers: BufferGroup, file: BufferFile) -> Buffer:
         name = (
