@@ -6,6 +6,7 @@ Each has one process that writes it, so there is no lock that a paused or killed
 
 import math
 import mmap
+import threading
 import time
 from collections.abc import Sequence
 from enum import IntEnum
@@ -15,6 +16,7 @@ import numpy as np
 from crossfeed.serving.shared_memory import create_memory_file
 
 MAX_QUEUE_ENTRY_COUNT = 256
+_MAX_HEARTBEAT_AGE = 5.0
 QueueEntry = Sequence[float]
 """The id of a query's user, its priority, and when it got its slot, or 0."""
 
@@ -35,9 +37,10 @@ class ReaderField(IntEnum):
     DUCKDB_BYTES = 3
     UNSPILLABLE_BYTES = 4
     IDLE_STREAM_COUNT = 5
-    RUNNING_COUNT = 6
-    QUEUE_ENTRY_COUNT = 7
-    QUEUE_UPDATED_AT = 8
+    LARGE_SCAN_COUNT = 6
+    RUNNING_COUNT = 7
+    QUEUE_ENTRY_COUNT = 8
+    QUEUE_UPDATED_AT = 9
 
 
 class NodeState:
@@ -57,6 +60,7 @@ class NodeState:
         self.values, self.readers, self._queues = map(np.reshape, parts, shapes)
         self.own = self.readers[reader_index]
         self._reader_index = reader_index
+        self._large_scan_lock = threading.Lock()
 
     def get_time(self) -> float:
         return time.monotonic() + float(self.values[NodeField.CLOCK_OFFSET])
@@ -71,6 +75,27 @@ class NodeState:
 
     def count_running_queries(self) -> int:
         return int(sum(self.readers[:, ReaderField.RUNNING_COUNT].tolist()))
+
+    def try_start_large_scan(self, scan_bytes: int, max_node_bytes: float) -> bool:
+        """Count a scan that may use `scan_bytes`, unless it and those that run would pass `max_node_bytes`.
+
+        One can always run, besides those of paused readers. Two that start at once may both be refused.
+        """
+        with self._large_scan_lock:
+            self.own[ReaderField.LARGE_SCAN_COUNT] += 1
+            rows = self.readers.copy()
+            counts = rows[:, ReaderField.LARGE_SCAN_COUNT]
+            reader_bytes = np.maximum(rows[:, ReaderField.PRIVATE_BYTES], counts * scan_bytes).sum()
+            is_active = rows[:, ReaderField.HEARTBEAT_AT] > time.monotonic() - _MAX_HEARTBEAT_AGE
+            is_active[self._reader_index] = True
+            fits = self.values[NodeField.WRITER_BYTES] + reader_bytes <= max_node_bytes
+            is_started = bool(fits or counts[is_active].sum() == 1)
+            self.own[ReaderField.LARGE_SCAN_COUNT] -= not is_started
+            return is_started
+
+    def end_large_scan(self) -> None:
+        with self._large_scan_lock:
+            self.own[ReaderField.LARGE_SCAN_COUNT] -= 1
 
     def write_queue(self, running: list[QueueEntry], waiting: list[QueueEntry]) -> None:
         if entries := (running + waiting)[:MAX_QUEUE_ENTRY_COUNT]:

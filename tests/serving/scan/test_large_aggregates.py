@@ -1,6 +1,8 @@
 """The methods that only large scans use: histograms, bitmaps, sorts in several passes, and wide sums."""
 
+import math
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pyarrow.compute as pc
 import pytest
@@ -8,6 +10,7 @@ import pytest
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.private_database import open_private_database
 from crossfeed.model.stored_view import StoredView
+from crossfeed.serving.node_state import NodeField, NodeState, ReaderField
 from crossfeed.serving.scan.plan import ScanContext
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.scan_requests import Aggregate, Call
@@ -127,3 +130,31 @@ def test_only_a_large_aggregation_waits_for_memory(table, monkeypatch):
                 Scan(table.context, table.version, (), check_canceled).aggregate_rows([], distinct_counts)
             assert not waiting.done()
         assert len(waiting.result()) == 1
+
+
+def test_large_scans_of_all_readers_stay_within_the_memory_limit(table):
+    def check_canceled():
+        raise TimeoutError
+
+    def reserve_memory(index):
+        context = ScanContext(open_private_database().cursor, 1, 0, 200, 1, states[index], 1700)
+        return Scan(context, table.version, (), check_canceled).plan.reserve_memory()
+
+    def is_admitted(index):
+        with suppress(TimeoutError), reserve_memory(index):
+            return True
+        return False
+
+    node = NodeState(3)
+    states = [NodeState(3, node.descriptor, index) for index in range(3)]
+    node.values[NodeField.WRITER_BYTES], node.readers[:, ReaderField.HEARTBEAT_AT] = 1200, math.inf
+    with reserve_memory(0):
+        with reserve_memory(1):
+            assert not is_admitted(2)
+        assert is_admitted(2)
+        node.readers[1, ReaderField.PRIVATE_BYTES] = 150
+        assert not is_admitted(2)
+        node.readers[0, ReaderField.HEARTBEAT_AT] = -math.inf  # The reader is paused.
+        assert is_admitted(2)
+    node.values[NodeField.WRITER_BYTES], node.readers[0, ReaderField.HEARTBEAT_AT] = 9000, math.inf
+    assert is_admitted(2)

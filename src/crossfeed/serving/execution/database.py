@@ -81,8 +81,9 @@ class QueryDatabase(ViewStore):
             QUERY_NICENESS,
             limits.memory_bytes,
             math.ceil(limits.large_query_count / limits.process_count),
+            self.node_state,
+            limits.total_bytes,
         )
-        self.scan_context.count_running_queries = self.node_state.count_running_queries
 
     def close(self) -> None:
         """Release DuckDB. `SessionServer.run` must have returned."""

@@ -7,11 +7,13 @@ with so many matches.
 
 import copy
 import itertools
+import math
 import os
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -20,6 +22,7 @@ import numpy as np
 
 from crossfeed.columnar.arrays import Mask
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS
+from crossfeed.serving.node_state import NodeState
 from crossfeed.serving.scan.compiler import Compiler, get_fact_index
 from crossfeed.serving.scan.evaluation import EvaluationContext, Evaluator
 from crossfeed.serving.scan.kernel import Opcode
@@ -50,6 +53,7 @@ class ScanContext:
     """What all scans of a node share.
 
     `max_state_bytes` limits the groups or sorted values of one, and `large_scan_count` scans may approach it.
+    Fewer do if the processes that share `node_state` would otherwise pass `max_node_bytes`.
     """
 
     def __init__(
@@ -59,17 +63,20 @@ class ScanContext:
         niceness: int,
         max_state_bytes: int,
         large_scan_count: int = 1,
+        node_state: NodeState | None = None,
+        max_node_bytes: float = math.inf,
     ) -> None:
         self.evaluation = EvaluationContext(open_cursor)
         self.thread_count = thread_count
         self.executor = ThreadPoolExecutor(thread_count, "scan", os.nice, (niceness,))
         self.max_state_bytes = max_state_bytes
         self.large_scan_slots = threading.Semaphore(large_scan_count)
-        self.count_running_queries: Callable[[], int] = lambda: 1
+        self.node_state = node_state or NodeState()
+        self.max_node_bytes = max_node_bytes
 
     def choose_thread_count(self) -> int:
         """Each reader has a pool, so without this share, a busy node would run hundreds of threads."""
-        return max(2 * self.thread_count // max(self.count_running_queries() + 1, 2), 1)
+        return max(2 * self.thread_count // max(self.node_state.count_running_queries() + 1, 2), 1)
 
 
 @dataclass
@@ -231,12 +238,18 @@ class ScanPlan:
     @contextmanager
     def reserve_memory(self) -> Iterator[None]:
         """Wait until the scan may use `max_state_bytes`. Long queries hold no admission slot."""
-        while not self.context.large_scan_slots.acquire(timeout=POLL_INTERVAL_SECONDS):
+        context = self.context
+        while not context.large_scan_slots.acquire(timeout=POLL_INTERVAL_SECONDS):
             self.check_canceled()
-        try:
+        with ExitStack() as stack:
+            stack.callback(context.large_scan_slots.release)
+            while not context.node_state.try_start_large_scan(
+                context.max_state_bytes, context.max_node_bytes
+            ):
+                time.sleep(POLL_INTERVAL_SECONDS)
+                self.check_canceled()
+            stack.callback(context.node_state.end_large_scan)
             yield
-        finally:
-            self.context.large_scan_slots.release()
 
     def watch_tasks(self, tasks: Iterable[TaskT]) -> Iterator[TaskT]:
         for task in tasks:
