@@ -115,6 +115,7 @@ Each has the problem, the options, their figures and the choice.
 - [Compiled scans, tried and removed](serving/compiled-scans.md)
 - [Views that SQL defines, and dbt](serving/definitions-in-sql.md)
 - [Starting a large node without waiting for its index](serving/fast-restart.md)
+- [The order of compilation at a first start](serving/first-start.md)
 - [Function templates](serving/function-templates.md)
 - [Applying versions in the gateway](serving/gateway-apply.md) *(superseded)*
 - [The gateway's protocol layer](serving/gateway-protocol.md) *(superseded in part)*
@@ -123,6 +124,7 @@ Each has the problem, the options, their figures and the choice.
 - [Distinct counts, quantiles and very many groups](serving/large-aggregates.md) *(superseded in part)*
 - [Maintained results and rollups](serving/maintained-results.md) *(superseded in part)*
 - [NumPy's sorts on Zen 4](serving/numpy-sorts.md)
+- [Layers inside `serving`](serving/package-layers.md)
 - [A PostgreSQL without rows in each gateway](serving/private-postgres.md)
 - [A query's fixed cost, and heavy users](serving/query-overhead.md)
 - [Translating PostgreSQL's queries for DuckDB](serving/query-translation.md)

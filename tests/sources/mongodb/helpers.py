@@ -2,6 +2,7 @@ import time
 from contextlib import ExitStack, contextmanager, suppress
 
 import pymongo
+import pytest
 from bson import Timestamp
 from pymongo.errors import OperationFailure
 
@@ -12,6 +13,9 @@ from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 from tests.sources.replica import Replica
 
 COLUMNS = {"order_id": "BIGINT", "city": {"path": "dest.city", "type": "VARCHAR"}}
+requires_supported_cluster = pytest.mark.skipif(
+    (MongoServer.version or "8.2") < "8.2", reason="older clusters are refused"
+)
 
 
 @contextmanager

@@ -19,7 +19,7 @@ from crossfeed.sources.mongodb.scalars import format_json
 from crossfeed.sources.mongodb.shard_continuity import check_shard_oplogs
 from crossfeed.sources.mongodb.sharding import fetch_primary_ids
 from crossfeed.sources.session import SessionRequest
-from crossfeed.testbed.servers import MongoServer, ShardedMongoCluster
+from crossfeed.testbed.servers import ShardedMongoCluster
 from crossfeed.testbed.servers.mongo_cluster import MongosServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 from tests.sources.checksum_checks import count_selected_rows
@@ -29,6 +29,7 @@ from tests.sources.mongodb.helpers import (
     build_source,
     get_url,
     read_snapshot,
+    requires_supported_cluster,
     try_migration,
 )
 from tests.sources.mongodb.test_recovery import catch_up_with_retries
@@ -36,11 +37,7 @@ from tests.waiting import wait_until
 
 COLUMNS = {"balance": "BIGINT", "meta": "JSON"}
 _database_numbers = itertools.count()
-pytestmark = [
-    pytest.mark.integration,
-    pytest.mark.slow,
-    pytest.mark.skipif((MongoServer.version or "8.2") < "8.2", reason="older clusters are refused"),
-]
+pytestmark = [pytest.mark.integration, pytest.mark.slow, requires_supported_cluster]
 
 
 @pytest.fixture(scope="module")

@@ -14,18 +14,14 @@ import pytest
 from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.model.positions import Checkpoint
 from crossfeed.sources.mongodb import event_window, history, shard_continuity
-from crossfeed.testbed.servers import MongoServer, ShardedMongoCluster
+from crossfeed.testbed.servers import ShardedMongoCluster
 from crossfeed.testbed.servers.mongo_cluster import MongosServer
 from tests.background import run_repeatedly
-from tests.sources.mongodb.helpers import build_replica, get_rows, get_url
+from tests.sources.mongodb.helpers import build_replica, get_rows, get_url, requires_supported_cluster
 from tests.sources.mongodb.test_recovery import assert_gap_on_resume, catch_up_with_retries
 from tests.waiting import wait_until
 
-pytestmark = [
-    pytest.mark.integration,
-    pytest.mark.slow,
-    pytest.mark.skipif((MongoServer.version or "8.2") < "8.2", reason="older clusters are refused"),
-]
+pytestmark = [pytest.mark.integration, pytest.mark.slow, requires_supported_cluster]
 
 
 @pytest.fixture(scope="module")

@@ -188,9 +188,7 @@ def build_top_rows(
     reports_errors: bool = True,
 ) -> Applied:
     """Return the first rows of each group, with the variables `passed`. Its `indicator` is their number."""
-    values: dict[Variable, Scalar] = {}
-    partition_by = list(dict.fromkeys(_store_value(values, key) for key in keys or [TRUE]))
-    sort_keys = [(_store_value(values, key), direction) for key, direction in order]
+    values, partition_by, sort_keys = _store_keys(keys, order)
     optional = frozenset(passed).difference(values)
     rows = _build_projection(block, values | _pass_variables(passed), partition_by, optional)
     sort_names = tuple((rows.get_name(variable), direction) for variable, direction in sort_keys)
@@ -216,9 +214,7 @@ def build_window(
     reports_errors: bool = True,
 ) -> Applied:
     """Return the rows of `block`, with the results of `calls` over their partitions."""
-    values: dict[Variable, Scalar] = {}
-    partition_by = list(dict.fromkeys(_store_value(values, key) for key in keys or [TRUE]))
-    sort_keys = [(_store_value(values, key), direction) for key, direction in order]
+    values, partition_by, sort_keys = _store_keys(keys, order)
     arguments = {scalar: _store_value(values, scalar) for call in calls for scalar in call.arguments}
     rows = _extend_rows(block, values, partition_by)
     functions = (
@@ -460,6 +456,15 @@ def _build_projection(
         tuple(names[variable] for variable in partition_by),
         optional=frozenset(optional),
     )
+
+
+def _store_keys(
+    keys: Sequence[Scalar], order: Sequence[tuple[Scalar, str]]
+) -> tuple[dict[Variable, Scalar], list[Variable], list[tuple[Variable, str]]]:
+    """Return the values to store, and the variables of `keys` and of `order` among them."""
+    values: dict[Variable, Scalar] = {}
+    partition_by = list(dict.fromkeys(_store_value(values, key) for key in keys or [TRUE]))
+    return values, partition_by, [(_store_value(values, key), direction) for key, direction in order]
 
 
 def _store_value(values: dict[Variable, Scalar], value: Scalar) -> Variable:
