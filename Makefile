@@ -9,19 +9,29 @@ SEQUELIZE_MODULES := tests/serving/wire/sequelize/node_modules
 TEST_WORKERS ?= $(shell $(PYTHON) -c "print(max(2, $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) * 3 // 7))")
 PYTEST := $(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder
 
-.PHONY: install compile test test-quick test-unit demo lint
+# Installation, compilation and the linters overlap.
+MAKEFLAGS += --jobs=8
+# Many images set this. Each pytest worker would then compile every test file, at every run.
+unexport PYTHONDONTWRITEBYTECODE
+
+.PHONY: install install-servers compile prepare-test test test-quick test-unit demo lint
 
 install: $(INSTALL_STAMP)
 
-# With PYTHONDONTWRITEBYTECODE, as in many images, each node would compile the sources: a quarter of its start.
+install-servers: install
+	$(BIN)/python -m tests.install_servers
+
+# Without bytecode, each node would compile the sources: a quarter of its start.
 compile: install
 	$(BIN)/python -m compileall -q -j 0 src
 	$(BIN)/python -m tests.compile_kernels
 
-test: compile $(SEQUELIZE_MODULES) $(DBT)
+prepare-test: compile install-servers $(DBT)
+
+test: prepare-test $(SEQUELIZE_MODULES)
 	$(PYTEST) -ra --durations 15
 
-test-quick: compile
+test-quick: compile install-servers
 	$(PYTEST) --quiet -m 'not slow'
 
 test-unit: compile

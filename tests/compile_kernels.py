@@ -10,23 +10,40 @@ from contextlib import closing
 from pathlib import Path
 
 from crossfeed.config.pipeline import GatewayConfig
+from crossfeed.engine import warmup as engine_warmup
+from crossfeed.serving import warmup
 from crossfeed.serving.execution.database import QueryDatabase
-from crossfeed.serving.warmup import compile_serving_kernels
+from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.sources.mongodb import raw_bson
+from crossfeed.sources.mysql import warm_up as mysql_warmup
 from crossfeed.sources.postgres.values import kernels
 
 
+def compile_table_kernels():
+    with tempfile.TemporaryDirectory() as directory:
+        warmup.compile_table_kernels(BufferPool(Path(directory), 2**30))
+
+
 def compile_gateway_kernels():
-    """They include the workers' kernels."""
     with (
         tempfile.TemporaryDirectory() as directory,
         closing(QueryDatabase(GatewayConfig(), Path(directory))) as database,
     ):
-        compile_serving_kernels(database)
+        warmup.compile_serving_kernels(database)
 
+
+INDEPENDENT_FUNCTIONS = (
+    engine_warmup.compile_kernels,
+    warmup.compile_scan_kernel,
+    warmup.compile_result_kernels,
+    compile_table_kernels,
+    kernels.compile_kernels,
+    raw_bson.compile_kernels,
+    mysql_warmup.compile_kernels,
+)
 
 if __name__ == "__main__":
-    functions = [compile_gateway_kernels, kernels.compile_kernels, raw_bson.compile_kernels]
-    with ProcessPoolExecutor(len(functions)) as pool:
-        for future in list(map(pool.submit, functions)):
+    with ProcessPoolExecutor(len(INDEPENDENT_FUNCTIONS)) as pool:
+        for future in list(map(pool.submit, INDEPENDENT_FUNCTIONS)):
             future.result()
+    compile_gateway_kernels()

@@ -3,6 +3,7 @@ import os
 import pkgutil
 import re
 import zlib
+from collections import Counter
 from contextlib import suppress
 
 import pytest
@@ -22,6 +23,9 @@ settings.load_profile("crossfeed")
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 SLOWEST_PATH = "tests/system/faults/test_cluster_faults.py"
+SYSTEM_TEST_SECONDS, OTHER_TEST_SECONDS, LONGEST_FILE_SECONDS = 12, 2, 500
+"""Estimates that only order the files."""
+MIN_START_SHARE = 0.5
 LOGGED_ERROR_PATTERN = re.compile(r"^\S+ [\d:,]+ (?:ERROR|CRITICAL) .{0,300}", re.MULTILINE)
 REPORTED_ERROR_COUNT = 20
 
@@ -59,23 +63,29 @@ def pytest_configure(config):
             ValkeyServer.program, ValkeyServer.version = program, version
 
 
-def compute_start_order(item):
-    """A slow file that started last would leave the other workers idle.
+def compute_start_order(item, estimated_seconds):
+    """A long file that started last would leave the other workers idle.
 
-    The hash mixes files that keep several cores busy with those that mostly wait.
+    The hash mixes files that keep several cores busy with those that mostly wait. The larger a slow file's
+    entry in `estimated_seconds`, the earlier the part of the run into which it is mixed.
     """
+    is_slow = bool(item.get_closest_marker("slow"))
+    latest_start = max(1 - estimated_seconds[item.path] / LONGEST_FILE_SECONDS, MIN_START_SHARE)
     path = item.nodeid.partition("::")[0]
-    return path != SLOWEST_PATH, not item.get_closest_marker("slow"), zlib.crc32(path.encode())
+    return path != SLOWEST_PATH, not is_slow, zlib.crc32(path.encode()) * (latest_start if is_slow else 1)
 
 
 @pytest.hookimpl(tryfirst=True)  # Before -m selects by the markers.
 def pytest_collection_modifyitems(items):
+    estimated_seconds = Counter()
     for item in items:
+        is_system = item.get_closest_marker("system")
+        estimated_seconds[item.path] += SYSTEM_TEST_SECONDS if is_system else OTHER_TEST_SECONDS
         if hasattr(item, "callspec") and "seed" in item.callspec.params:
             item.callspec.params["seed"] += FIRST_SEED
         if not any(map(item.get_closest_marker, ("integration", "system"))):
             item.add_marker("unit")
-    items.sort(key=compute_start_order)
+    items.sort(key=lambda item: compute_start_order(item, estimated_seconds))
     gc.freeze()  # Every full garbage collection would visit the imported modules and the collected tests.
 
 

@@ -12,6 +12,7 @@ _database_numbers = itertools.count()
 def postgres_server(tmp_path_factory):
     with PostgresServer(tmp_path_factory.mktemp("postgres")) as server:
         yield server
+        server.discard()  # A clean shutdown would sync the files of every test's database.
 
 
 @pytest.fixture

@@ -12,7 +12,7 @@ from crossfeed.testbed.pipeline import Pipeline
 from tests.cli.support import execute_sql, fetch_view_rows, write_config
 from tests.waiting import wait_until
 
-pytestmark = pytest.mark.system
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 
 def test_stopped_pipeline_leaves_no_commit_in_the_log(tmp_path, create_database):

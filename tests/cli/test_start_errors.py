@@ -8,7 +8,7 @@ from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.servers.ports import PortReservation
 from tests.cli.support import execute_sql, list_replication_objects, run_command, write_config
 
-pytestmark = pytest.mark.system
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 VALID_VIEW = {"valid": "SELECT id FROM erp.orders"}
 

@@ -5,6 +5,8 @@ import pytest
 from crossfeed.model.errors import DataError
 from tests.engine.literal_tables import LiteralTables
 
+pytestmark = pytest.mark.slow
+
 FIRST_ROWS = "(SELECT DISTINCT ON (k) k, text FROM db.t ORDER BY k, rank)"
 NO_ORIGIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stored rows have no origin")
 

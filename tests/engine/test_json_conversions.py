@@ -6,6 +6,8 @@ import pytest
 
 from tests.engine.literal_tables import LiteralTables, count_view_rows
 
+pytestmark = pytest.mark.slow
+
 # DuckDB prints each of these numbers as it is written.
 VALUES = ["2.0", "2.5", "7", '"2.0"', '"8"', '"a\\"1"', "true", "null", '{"n":[1,2.5]}', '"2026-01-02"']
 LEAF_TYPES = ["BIGINT", "INTEGER", "DECIMAL(9,2)", "DOUBLE", "BOOLEAN", "INTERVAL", "DATE", "VARCHAR", "JSON"]

@@ -19,7 +19,7 @@ from crossfeed.model.errors import ConfigError, TransientError
 from tests.export.readers import count_text_rows, read_with_deltalake
 from tests.export.views import RandomView
 
-pytestmark = pytest.mark.integration
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 
 @pytest.mark.parametrize("export", ["directory", "s3"], indirect=True)

@@ -28,7 +28,7 @@ from tests.columnar.cache_files import list_cache_files, use_cache_files
 from tests.export.readers import count_text_rows, open_table, read_history, read_with_deltalake
 from tests.export.views import RandomView, create_storage
 
-pytestmark = pytest.mark.integration
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 
 @pytest.fixture

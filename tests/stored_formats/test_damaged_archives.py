@@ -11,7 +11,7 @@ from tests.stored_formats.archive import extract_archive
 from tests.stored_formats.archive_damaged import VIEWS, create_revenue_pipeline
 from tests.system.rebuild.support import Shop
 
-pytestmark = pytest.mark.integration
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 
 def test_wrong_joins_heal_and_lost_rows_are_repaired(tmp_path):

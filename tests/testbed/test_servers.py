@@ -27,7 +27,7 @@ from crossfeed.testbed.servers import (
 )
 from crossfeed.testbed.servers.process import is_process_alive
 
-pytestmark = pytest.mark.integration
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 
 def assert_listens_on_loopback_only(server):

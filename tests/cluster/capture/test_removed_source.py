@@ -11,7 +11,7 @@ from crossfeed.storage.records import CaptureRecord
 from tests.cli.support import list_replication_objects
 from tests.waiting import wait_until
 
-pytestmark = pytest.mark.system
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 VIEWS = {"ids": "SELECT id FROM east.orders"}
 

@@ -25,6 +25,8 @@ from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.records import ViewDefinition
 from tests.planner.catalog import plan_sql
 
+pytestmark = pytest.mark.slow
+
 DEFINITION = ViewDefinition("view", 1, "", (), plan_sql("SELECT order_id FROM erp.orders"))
 HEAD = ManifestRef(1, "head")
 

@@ -18,6 +18,8 @@ from tests.engine.restartable_cluster import RestartableCluster
 from tests.engine.test_error_cells import set_errors
 from tests.planner.catalog import build_table, plan_sql
 
+pytestmark = pytest.mark.slow
+
 COLUMNS = "id BIGINT; ref BIGINT; v BIGINT"
 MAX_BIGINT = 2**63 - 1
 EQUALITIES = ["{0}.v = 1 - {1}.v", "{0}.v * 2 = {1}.v + 1", "-{0}.v = {1}.v AND {0}.id % 2 = {1}.id % 2"]

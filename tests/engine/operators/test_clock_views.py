@@ -21,6 +21,8 @@ from tests.engine.reference import assert_verification_passes
 from tests.engine.restartable_cluster import RestartableCluster
 from tests.planner.catalog import create_describer, plan_sql
 
+pytestmark = pytest.mark.slow
+
 HOUR = 3600 * 10**6
 START_TIME = 1_706_572_800 * 10**6  # 2024-01-30, the first time in `ChangingTables`.
 

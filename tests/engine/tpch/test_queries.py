@@ -24,7 +24,7 @@ from tests.engine.operators.test_operators import read_views
 from tests.engine.tpch.tables import TABLES
 from tests.system.rebuild.support import ObservedPipeline
 
-pytestmark = pytest.mark.system
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 VIEWS = read_views(Path(__file__).with_name("queries.sql"))
 

@@ -17,6 +17,8 @@ from crossfeed.serving.scan_requests import Aggregate, Call
 from crossfeed.serving.store.buffers import BufferPool
 from tests.serving.store.reference import ComparedTable, build_binary, build_relation
 
+pytestmark = pytest.mark.slow
+
 COLUMNS = {
     "status": ("INTEGER", "nullif(i % 5, 4)"),
     "city": ("INTEGER", "floor(pow(300, hash(i, 1) % 1000 / 1000))"),

@@ -20,7 +20,7 @@ from tests.serving.gateway import FREIGHT_SQL, apply_delta, build_keys, build_st
 from tests.serving.shards import ShardedGateway
 from tests.waiting import wait_until
 
-pytestmark = pytest.mark.integration
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 USERS = {"mo": {"password": "first"}, "intern": {"password": "other", "views": ["freight"]}}
 # Takes about 30 CPU-minutes, so a fragment that is not stopped outlasts the timeout of `wait_until`.

@@ -15,7 +15,7 @@ from crossfeed.sources.rate_limit import RateLimiter
 from tests.sources.mongodb.helpers import COLUMNS, build_replica, get_rows, get_url
 from tests.sources.replica import Replica
 
-pytestmark = pytest.mark.integration
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 
 def build_mixed_keys(start, stop):

@@ -14,7 +14,7 @@ from tests.background import run_repeatedly
 from tests.sources.mongodb.helpers import build_replica, get_rows, get_url
 from tests.waiting import wait_until
 
-pytestmark = pytest.mark.integration
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 COLUMNS = {"meta": "JSON", "number": "BIGINT"}
 

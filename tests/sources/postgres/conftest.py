@@ -32,6 +32,7 @@ pytest_runtest_setup = pytest_runtest_call
 def server(tmp_path_factory):
     with PostgresServer(tmp_path_factory.mktemp("postgres")) as server:
         yield server
+        server.discard()  # A clean shutdown would sync the files of every test's database.
 
 
 @pytest.fixture

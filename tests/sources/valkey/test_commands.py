@@ -15,7 +15,7 @@ from tests.sources.valkey.support import (
     uses_debug_command,
 )
 
-pytestmark = pytest.mark.integration
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 INITIAL_COMMANDS = (
     "SELECT 0; FLUSHALL; HSET tier:1 tier gold points 5 other x; HSET tier:2 other x; HSET tier:3 tier tin;"

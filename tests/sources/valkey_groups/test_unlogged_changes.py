@@ -17,7 +17,7 @@ from tests.sources.valkey_groups.test_sentinel import CONFIG
 from tests.system.rebuild.support import ObservedPipeline
 from tests.waiting import wait_until
 
-pytestmark = pytest.mark.system
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 UNLOGGED_WRITE = "redis.set_repl(redis.REPL_NONE); redis.call('HSET', 'tier:1', 'points', 2)"
 

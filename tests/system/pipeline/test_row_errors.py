@@ -9,7 +9,7 @@ from crossfeed.storage.records import get_view_key
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop
 
-pytestmark = pytest.mark.system
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 ERRORS_SQL = "SELECT view_name, table_name, key, column_name, is_blocking FROM crossfeed.errors"
 VIEWS = {

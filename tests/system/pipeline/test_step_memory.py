@@ -5,7 +5,7 @@ import pytest
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop
 
-pytestmark = pytest.mark.system
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 TOTAL_SQL = "SELECT count(*) AS n, sum(id * rate) AS total FROM shop.{} JOIN shop.rates USING (zone)"
 

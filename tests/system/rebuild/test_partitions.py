@@ -7,7 +7,7 @@ import pytest
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop
 
-pytestmark = pytest.mark.system
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 ACCESS_PATHS = ("mirror", "prefilter", "lookup")
 VIEW_SQL = """SELECT c.id, o.id AS order_id, o.placed_at::date::text AS day, o.amount, o.note

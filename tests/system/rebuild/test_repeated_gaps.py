@@ -3,7 +3,7 @@ import pytest
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import Shop, drop_slot
 
-pytestmark = pytest.mark.system
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 
 def test_repairs_that_succeed_do_not_delay_the_next(tmp_path):

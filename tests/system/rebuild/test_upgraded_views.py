@@ -10,7 +10,7 @@ from crossfeed.storage.records import CATALOG_KEY, Catalog
 from crossfeed.testbed.servers import PostgresServer
 from tests.system.rebuild.support import ObservedPipeline, Shop
 
-pytestmark = pytest.mark.system
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 COUNTS_SQL = "SELECT ref, count(*) AS n FROM shop.orders GROUP BY ref HAVING count(*) > 1"
 

@@ -8,7 +8,7 @@ from tests.system.pipeline.damage import run_verify
 from tests.system.rebuild.support import ObservedPipeline
 from tests.system.rebuild.test_database_identity import write_config
 
-pytestmark = pytest.mark.system
+pytestmark = [pytest.mark.system, pytest.mark.slow]
 
 CAUSE = "2 rows with the primary key"
 

@@ -8,7 +8,7 @@ import pytest
 from tests.serving.gateway import load_view
 from tests.serving.sql.dialect.reference import Verdict, compare_query
 
-pytestmark = pytest.mark.integration
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 JOIN = "freight f JOIN customers c ON f.customer_id = c.customer_id"
 WIDE_ROWS_SQL = """

@@ -9,7 +9,7 @@ from crossfeed.testbed.servers import PostgresServer
 from tests.sources.postgres.database import Database, create_postgres_source
 from tests.waiting import wait_until
 
-pytestmark = pytest.mark.integration
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 
 @pytest.fixture

@@ -10,7 +10,7 @@ from crossfeed.testbed.proxy import Proxy
 from tests.sources.postgres.database import create_postgres_source
 from tests.sources.postgres.log.test_log_methods import BILLED, start_polling
 
-pytestmark = pytest.mark.integration
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 
 @pytest.mark.parametrize("has_running_call", [False, True])
