@@ -1,9 +1,10 @@
-"""Measures the CPU time of a change in one dataflow, with no sockets and no storage.
+"""Measures the CPU time of a change and the size of the state in one dataflow, with no sockets or storage.
 
 python benchmarks/operator_cpu.py lag running-total --rows 1000000 --rows 10000000
 """
 
 import cProfile
+import gc
 import itertools
 import json
 import pstats
@@ -13,12 +14,15 @@ from contextlib import nullcontext
 from typing import Annotated
 
 import numpy as np
+import psutil
 import typer
 from worker_workloads import Workload
 
+from crossfeed.columnar.allocators import release_free_memory
 from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.local_steps import run_local_step
 from crossfeed.engine.step import Step
+from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.changes import Changes
 from crossfeed.model.partitions import split_partitions
 from crossfeed.planner.planner import plan_view
@@ -26,8 +30,16 @@ from crossfeed.planner.planner import plan_view
 _CHUNK_BYTES = 16 << 20
 
 
-def measure_case(case: str, row_count: int, step_size: int, step_count: int, is_profiled: bool) -> None:
-    workload = Workload(case, row_count, is_uniform=False)
+def measure_resident_size() -> int:
+    gc.collect()
+    release_free_memory()
+    return int(psutil.Process().memory_info().rss)
+
+
+def measure_case(
+    case: str, row_count: int, is_uniform: bool, step_size: int, step_count: int, is_profiled: bool
+) -> None:
+    workload = Workload(case, row_count, is_uniform)
     plan = plan_view("v", {"v": workload.view_sql}, lambda _, parts: workload.describe_table(parts[0]))
     dataflow, versions, next_row_id = Dataflow([plan], split_partitions(1), 0), itertools.count(1), 1
 
@@ -66,6 +78,9 @@ def measure_case(case: str, row_count: int, step_size: int, step_count: int, is_
         "median_microseconds": round(1e6 * statistics.median(seconds) * step_count / change_count, 2),
         "view_rows_per_change": round(written_count / change_count, 2),
     }
+    size = measure_resident_size()
+    dataflow = Dataflow([plan], split_partitions(1), 0)
+    result["state_megabytes"] = (size - measure_resident_size()) // 10**6
     print(json.dumps(result), flush=True)
     if is_profiled:
         pstats.Stats(profile).sort_stats("tottime").print_stats(25)
@@ -76,12 +91,14 @@ def main(
     rows: Annotated[
         list[int], typer.Option(help="The rows of the first table. Repeat it for several sizes.")
     ],
+    uniform: Annotated[bool, typer.Option(help="Only update rows, each with equal probability.")] = False,
     step_size: int = 20_000,
     step_count: int = 30,
     profile: bool = False,
 ) -> None:
+    compile_kernels()
     for case, row_count in itertools.product(cases, rows):
-        measure_case(case, row_count, step_size, step_count, profile)
+        measure_case(case, row_count, uniform, step_size, step_count, profile)
 
 
 if __name__ == "__main__":

@@ -34,6 +34,9 @@ _FREIGHT_CASES = {
     "freight": (list(TABLES), FREIGHT_VIEW_SQL),
     "uniform": (list(TABLES), FREIGHT_VIEW_SQL),
 }
+_OPERATOR_VIEWS = OPERATOR_VIEWS | {
+    "clock": "SELECT id, amount FROM db.orders WHERE DATE '2000-01-01' + (id % 20000)::INT < current_date"
+}
 _PEAK_RATES = LoadRates(orders=40_000, shipments=10_000, tiers=20, rates=0.5, fanout_interval_seconds=None)
 
 app = typer.Typer(help=__doc__, pretty_exceptions_enable=False)
@@ -162,7 +165,7 @@ def measure_shape(
 
 @app.command("operators")
 def measure_operators(
-    cases: Annotated[list[str], typer.Argument(help=f"Any of: {', '.join(OPERATOR_VIEWS)}.")],
+    cases: Annotated[list[str], typer.Argument(help=f"Any of: {', '.join(_OPERATOR_VIEWS)}.")],
     orders: int = 10_000_000,
     rate: Annotated[int, typer.Option(help="Attempted changes per second. A few find no row.")] = 42_000,
     seconds: Annotated[int, typer.Option(help="The duration of each load.")] = 30,
@@ -177,7 +180,7 @@ def measure_operators(
         for case in cases:
             with ExitStack() as stack:
                 stack.callback(release_postgres_log, url)
-                database.views = {"result": OPERATOR_VIEWS[case].replace("db.", "erp.")}
+                database.views = {"result": _OPERATOR_VIEWS[case].replace("db.", "erp.")}
                 case_directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=directory)))
                 config_path = write_config(case_directory, sources, database.views)
                 pipeline = start_pipeline(stack, config_path, workers, None)

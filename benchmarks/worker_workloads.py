@@ -172,6 +172,10 @@ OPERATOR_VIEWS = {
         FROM db.orders""",
     "as-of": """SELECT o.id, o.amount, s.amount AS cost FROM db.orders o
         ASOF LEFT JOIN db.shipments s ON s.id % 3 = o.customer_id % 3 AND 4 * s.id <= o.id""",
+    "band-join": """SELECT o.id, o.amount, s.amount AS cost FROM db.orders o
+        JOIN db.shipments s ON s.order_id BETWEEN o.id - 1 AND o.id + 1""",
+    "range-join": """SELECT o.id, o.amount, s.amount AS cost FROM db.orders o
+        JOIN db.shipments s ON o.id BETWEEN s.order_id - 1 AND coalesce(s.order_id, s.id) + 1""",
     "string-agg": "SELECT id // 10 AS k, string_agg(amount, ',' ORDER BY id) AS x FROM db.orders GROUP BY 1",
     "median": "SELECT id // 10 AS k, median(amount) AS x FROM db.orders GROUP BY 1",
     "large-median": "SELECT customer_id, median(amount) AS x FROM db.orders GROUP BY 1",

@@ -34,6 +34,6 @@ def compile_kernels() -> None:
     add_by_group(np.zeros((32, 1), np.int64), pa.array(slots), 0, slots)
     RecordStore().find_ranges(slots)
     index, entries = OrderedIndex(2), np.arange(4, dtype=np.uint64).reshape(2, 2)
-    index.toggle_entries(entries)
-    index.read_entries(index.find_ranks(entries))
+    ranks = index.toggle_entries(entries)
+    index.read_entries(index.find_ranks(entries, ranks))
     DeletedKeys().cancel_rows([(True, rows), (False, rows)])

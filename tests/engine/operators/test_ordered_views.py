@@ -1,5 +1,6 @@
 """Windows, as-of joins, ordered aggregates, set operations and constant tables, against DuckDB."""
 
+import bisect
 import math
 from pathlib import Path
 from random import Random
@@ -312,13 +313,19 @@ def test_error_blocks_until_it_is_corrected_if_it_is_needed(sql, is_blocked):
 
 
 @pytest.mark.parametrize("seed", range(3 * SEED_COUNT))
-def test_index_equals_a_sorted_set(seed):
+@pytest.mark.parametrize("page_capacity", [4, 32])
+def test_index_equals_a_sorted_set(page_capacity, seed, monkeypatch):
+    monkeypatch.setattr(ordered_index, "PAGE_CAPACITY", page_capacity)
     random, index, expected = np.random.default_rng(seed), ordered_index.OrderedIndex(2), set()
     for _ in range(200):
         changes = {*map(tuple, random.integers(20, size=(random.choice([1, 5, 300]), 2)).tolist())}
         changes = set(sorted(expected)[random.integers(3) :]) if random.random() < 0.05 else changes
         expected ^= changes
-        index.toggle_entries(np.array(sorted(changes), np.uint64).reshape(-1, 2))
+        keys = np.array(sorted(changes), np.uint64).reshape(-1, 2)
+        ranks, expected_entries = index.toggle_entries(keys), sorted(expected)
+        assert ranks.tolist() == [bisect.bisect_left(expected_entries, key) for key in sorted(changes)]
+        for hints in (ranks, np.maximum(ranks + random.integers(-20, 20, len(ranks)), 0)):
+            assert index.find_ranks(keys, hints).tolist() == ranks.tolist()
         entries = index.read_entries(np.arange(len(index)))
         assert [*map(tuple, entries.tolist())] == sorted(expected)
         assert index.find_ranks(entries).tolist() == [*range(len(expected))]

@@ -66,8 +66,8 @@ class AsOfMatchOperator(LocalOperator):
         self._right_rows.clear()
 
     def iterate_deltas(self, batch_row_count: int) -> Iterator[Delta]:
-        left, changes = self._left, self._left_rows.apply_step()
-        affected = self._find_affected_rows(self._right_rows.apply_step())
+        left, changes = self._left, self._left_rows.apply_step().entries
+        affected = self._find_affected_rows(self._right_rows.apply_step().entries)
         yield from self.iterate_deletes(left, batch_row_count)
         for start in range(0, len(changes), batch_row_count):
             batch = changes[start : start + batch_row_count]

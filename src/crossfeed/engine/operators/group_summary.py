@@ -128,7 +128,7 @@ class QuantileOperator(GroupSummaryOperator):
                 results = [self._compute_quantile(index, large, counts) for index in range(len(self._calls))]
                 yield self._build_rows(get_slots(first), results)
 
-        return self.replace_rows(self._find_stored_groups(get_slots(changes)), iterate_groups())
+        return self.replace_rows(self._find_stored_groups(get_slots(changes.entries)), iterate_groups())
 
     def _compute_quantile(self, index: int, starts: Indexes, counts: Indexes) -> pa.Array:
         """DuckDB interpolates, so that the digits are those that it gives for the whole group."""

@@ -20,8 +20,14 @@ import pyarrow.compute as pc
 from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays, expand_ranges, get_arrays
 from crossfeed.columnar.indexed_table import NO_LIMIT
 from crossfeed.engine.operators.base import LocalOperator, RangeState
-from crossfeed.engine.ordering.ordered_index import Entries
-from crossfeed.engine.ordering.sorted_rows import GROUP_SIZE, KeyColumns, Ranges, SortedRows, SortKey
+from crossfeed.engine.ordering.sorted_rows import (
+    GROUP_SIZE,
+    KeyColumns,
+    Ranges,
+    RankedEntries,
+    SortedRows,
+    SortKey,
+)
 from crossfeed.engine.ordering.sorting import sort_columns
 from crossfeed.engine.relations.error_causes import sample_deciding_errors
 from crossfeed.engine.relations.relation import AFTER_STEP, UNCHANGED
@@ -53,12 +59,18 @@ class WindowOperator(LocalOperator):
         self._functions: dict[Reach, list[int]] = defaultdict(list)
         for index, function in enumerate(operation.functions):
             self._functions[function.reach].append(index)
+        # By input slot, the slot of its output row, or -1 if this operator has not written that row.
+        self._output_slots = np.empty(0, np.int32)
 
     def clear_caches(self) -> None:
         self._rows.clear()
+        self._output_slots = np.empty(0, np.int32)
 
     def iterate_deltas(self, batch_row_count: int) -> Iterator[Delta]:
         changes = self._rows.apply_step()
+        if missing_count := len(self._input.states) - len(self._output_slots):
+            self._output_slots = np.pad(self._output_slots, (0, missing_count), constant_values=-1)
+        self._output_slots[self._input.added] = -1
         parts = [
             self._find_continued_rows(changes, reach, batch_row_count)
             if reach.is_continued
@@ -70,9 +82,10 @@ class WindowOperator(LocalOperator):
         yield from self.iterate_deletes(self._input, batch_row_count)
         if len(cuts := affected.find_cuts(batch_row_count)):
             cuts = self._rows.find_starts(
-                self._rows.read_entries(cuts), min(map(self._get_batch_prefix_size, self._functions))
+                self._rows.read_ranked_entries(cuts), min(map(self._get_batch_prefix_size, self._functions))
             )
-        yield from map(self._update_rows, affected.split_at(cuts))
+        for part in affected.split_at(cuts):
+            self._update_rows(part)
 
     def sample_errors(self) -> ErrorSample:
         if not self._operation.reports_errors:
@@ -86,7 +99,7 @@ class WindowOperator(LocalOperator):
         is_bounded = reach.following is not None and (reach.is_continued or reach.preceding is not None)
         return self._rows.prefix_sizes[len(self._list_order_names(reach))] if is_bounded else GROUP_SIZE
 
-    def _find_continued_rows(self, changes: Entries, reach: Reach, batch_row_count: int) -> Ranges:
+    def _find_continued_rows(self, changes: RankedEntries, reach: Reach, batch_row_count: int) -> Ranges:
         """Return segments from `changes` that each end with their partition, or with unaltered results.
 
         A segment is evaluated as if no earlier change reached it. One that does grows until they merge.
@@ -96,11 +109,11 @@ class WindowOperator(LocalOperator):
         block_size = rows.prefix_sizes[len(self._list_order_names(reach))]
         starts, limits = rows.find_starts(changes, block_size), rows.find_ends(changes, GROUP_SIZE)
         is_long = limits - starts > _MAX_UNTRIED_LENGTH
-        ends, long_changes = limits.copy(), changes[is_long]
+        ends, long_changes = limits.copy(), changes.select_rows(is_long)
         ends[is_long] = self._find_neighbors(long_changes, long_changes, reach, 0, length).ends
         segments, settled_starts = Ranges(starts, ends).merge_overlaps(), starts[:0]
         while is_long.any():
-            last = rows.read_entries(segments.ends - 1)
+            last = rows.read_ranked_entries(segments.ends - 1)
             is_tried = (segments.ends < rows.find_ends(last, GROUP_SIZE)) & ~np.isin(
                 segments.starts, settled_starts
             )
@@ -109,13 +122,15 @@ class WindowOperator(LocalOperator):
             is_growing = is_tried & (segments.ends - segments.starts > batch_row_count)
             [tried] = (is_tried & ~is_growing).nonzero()
             batch_numbers = np.cumsum(segments.ends[tried] - segments.starts[tried]) // batch_row_count
+            block_starts = rows.find_starts(last, block_size)
             for batch in filter(len, np.split(tried, np.flatnonzero(np.diff(batch_numbers)) + 1)):
                 ranges = Ranges(segments.starts[batch], segments.ends[batch])
-                ranks = self._find_altered_ranks(reach, ranges, rows.find_starts(last[batch], block_size))
+                ranks = self._find_altered_ranks(reach, ranges, block_starts[batch])
                 is_growing[np.searchsorted(segments.ends, ranks, side="right")] = True
             length = min(length * _TRIAL_GROWTH, NO_LIMIT)
             settled_starts, ends = segments.starts[~is_growing], segments.ends.copy()
-            ends[is_growing] = self._find_neighbors(last[is_growing], last[is_growing], reach, 0, length).ends
+            last = last.select_rows(is_growing)
+            ends[is_growing] = self._find_neighbors(last, last, reach, 0, length).ends
             segments = Ranges(segments.starts, ends).merge_overlaps()
         return segments
 
@@ -128,7 +143,7 @@ class WindowOperator(LocalOperator):
         is_equal: Mask = np.logical_and.reduce([compare_arrays(*pair) for pair in pairs])
         return ranks[~is_equal]
 
-    def _update_rows(self, affected: Ranges) -> Delta:
+    def _update_rows(self, affected: Ranges) -> None:
         ranks = expand_ranges(affected.starts, affected.ends - affected.starts)
         slots = self._rows.read_slots(ranks)
         results: dict[str, pa.Array] = {}
@@ -144,13 +159,19 @@ class WindowOperator(LocalOperator):
         rows = self._input.read_rows(self._input.schema.names, slots[is_written])
         for name, array in results.items():
             rows = rows.append_column(name, array.filter(is_written))
-        return Delta(self.relation.read_rows(self.relation.key_names, old_slots[is_changed]), rows)
+        self.relation.delete_slots(old_slots[is_changed])
+        added_count = len(self.relation.added)
+        self.relation.add_rows(rows)
+        self._output_slots[slots[is_written]] = self.relation.added[added_count:]
 
     def _evaluate_functions(
         self, reach: Reach, indexes: Sequence[int], affected: Ranges, affected_ranks: Indexes
     ) -> list[pa.Array]:
         """Return the results of the functions at `indexes` for the rows at `affected_ranks`."""
-        first, last = self._rows.read_entries(affected.starts), self._rows.read_entries(affected.ends - 1)
+        first, last = (
+            self._rows.read_ranked_entries(affected.starts),
+            self._rows.read_ranked_entries(affected.ends - 1),
+        )
         preceding = 0 if reach.is_continued else reach.preceding
         segments = self._find_neighbors(first, last, reach, preceding, reach.following).merge_overlaps()
         lengths = segments.ends - segments.starts
@@ -194,10 +215,10 @@ class WindowOperator(LocalOperator):
 
     def _read_carries(self, reach: Reach, indexes: Sequence[int], segments: Ranges) -> dict[str, pa.Array]:
         """Return the number of rows before each of `segments`, and the stored results of the last of them."""
-        first = self._rows.read_entries(segments.starts)
+        first = self._rows.read_ranked_entries(segments.starts)
         offsets = segments.starts - self._rows.find_starts(first, GROUP_SIZE)
         ends = segments.starts[offsets > 0]
-        starts = self._rows.find_starts(self._rows.read_entries(ends - 1), self._rows.prefix_sizes[-1])
+        starts = self._rows.find_starts(self._rows.read_ranked_entries(ends - 1), self._rows.prefix_sizes[-1])
         slots = self._rows.read_slots(expand_ranges(starts, ends - starts))
         if len(slots) > len(ends):
             blocks = pa.array(np.repeat(np.arange(len(ends)), ends - starts))
@@ -215,7 +236,12 @@ class WindowOperator(LocalOperator):
         return carries | {"row_offset": pa.array(offsets)}
 
     def _find_neighbors(
-        self, first: Entries, last: Entries, reach: Reach, preceding: int | None, following: int | None
+        self,
+        first: RankedEntries,
+        last: RankedEntries,
+        reach: Reach,
+        preceding: int | None,
+        following: int | None,
     ) -> Ranges:
         """Return the whole blocks from `preceding` before each of `first` to `following` after its `last`."""
         rows, block_size = self._rows, self._rows.prefix_sizes[len(self._list_order_names(reach))]
@@ -228,13 +254,9 @@ class WindowOperator(LocalOperator):
         else:
             ends = rows.find_ends(last, GROUP_SIZE if following is None else block_size)
         if preceding and not reach.is_range:
-            ranks = np.maximum(starts - preceding, rows.find_starts(first, GROUP_SIZE))
-            is_moved = ranks < starts
-            starts[is_moved] = rows.find_starts(rows.read_entries(ranks[is_moved]), block_size)
+            starts = rows.move_starts(first, starts, preceding, block_size)
         if following and not reach.is_range:
-            ranks = np.minimum(ends + following, rows.find_ends(last, GROUP_SIZE))
-            is_moved = ranks > ends
-            ends[is_moved] = rows.find_ends(rows.read_entries(ranks[is_moved] - 1), block_size)
+            ends = rows.move_ends(last, ends, following, block_size)
         return Ranges(starts, ends)
 
     def _list_order_names(self, reach: Reach) -> list[str]:
@@ -242,8 +264,11 @@ class WindowOperator(LocalOperator):
         return self._order_names[:-1] if has_extra_key else self._order_names
 
     def _find_stored_slots(self, input_slots: Indexes) -> Indexes:
-        keys = self._input.read_columns(self._input.key_names, input_slots)
-        return self.relation.probe(self.relation.key_names, keys, AFTER_STEP)[1]
+        slots = self._output_slots[input_slots].astype(np.int64)
+        if (is_missing := slots < 0).any():
+            keys = self._input.read_columns(self._input.key_names, input_slots[is_missing])
+            slots[is_missing] = self.relation.probe(self.relation.key_names, keys, AFTER_STEP)[1]
+        return slots
 
     def _read_keys(self, slots: Indexes) -> KeyColumns:
         key_count = len(self._operation.partition_by)

@@ -1,7 +1,7 @@
 """A sorted set of fixed-width entries, with batched updates and access by rank.
 
 It is a B+ tree of two levels. Entries are in pages, and a directory lists the pages in order with their first
-entries and ranks. An update merges the changes into the pages that they touch, and copies the directory,
+entries and ranks. An update edits the pages that it touches in place, and copies the directory,
 which is about a hundredth of the entries.
 """
 
@@ -25,7 +25,11 @@ PAGE_CAPACITY = 128
 _SEARCH_STEP_COUNT = PAGE_CAPACITY.bit_length()
 _CONCURRENT_SEARCH_COUNT = 32
 _SCANNED_PAGE_COUNT = 32
+_MAX_SCAN_LENGTH = 12
+_PREFETCH_DISTANCE = 24
 _MIN_HUGE_PAGE_POOL_SIZE = 16 << 20
+
+_memmove = numba.types.ExternalFunction("memmove", numba.int64(numba.int64, numba.int64, numba.int64))
 
 
 @numba.njit(cache=True, nogil=True, inline="always")
@@ -116,16 +120,52 @@ def _find_ranks(
 
 
 @numba.njit(cache=True, nogil=True)
-def _read_entries(
-    pool: np.ndarray, offsets: np.ndarray, first_ranks: np.ndarray, ranks: np.ndarray
-) -> np.ndarray:
-    rows, page = np.empty(len(ranks), np.int64), 0
+def _find_pages(first_ranks: np.ndarray, ranks: np.ndarray) -> np.ndarray:
+    """Return the page of each of the mostly ascending `ranks`. The last page has those past the end."""
+    pages, page, page_count = np.empty(len(ranks), np.int64), 0, len(first_ranks) - 1
     for index, rank in enumerate(ranks):
-        if rank < first_ranks[page] or rank >= first_ranks[min(page + _SCANNED_PAGE_COUNT, len(offsets))]:
+        rank = max(min(rank, first_ranks[page_count] - 1), 0)
+        if rank < first_ranks[page] or rank >= first_ranks[min(page + _SCANNED_PAGE_COUNT, page_count)]:
             page = np.searchsorted(first_ranks, rank, side="right") - 1
         while rank >= first_ranks[page + 1]:
             page += 1
-        rows[index] = offsets[page] + rank - first_ranks[page]
+        pages[index] = page
+    return pages
+
+
+@numba.njit(cache=True, nogil=True)
+def _scan_ranks(
+    pool: np.ndarray, offsets: np.ndarray, first_ranks: np.ndarray, keys: np.ndarray, hints: np.ndarray
+) -> np.ndarray:
+    """Return the rank of each key that is near its hint and inside the same page, and -1 for the others."""
+    pages, ranks = _find_pages(first_ranks, hints), np.empty(len(keys), np.int64)
+    for index, page in enumerate(pages):
+        ranks[index] = offsets[page] + min(hints[index], first_ranks[page + 1]) - first_ranks[page]
+    for index, page in enumerate(pages):
+        address = get_address(pool) + ranks[min(index + _PREFETCH_DISTANCE, len(keys) - 1)] * pool.strides[0]
+        for distance in range(-1, 2):
+            prefetch_line(address + distance * pool.strides[0])
+        if index > 0 and _is_equal(keys, index - 1, keys, index):
+            ranks[index] = ranks[index - 1]
+            continue
+        base, row = offsets[page] - first_ranks[page], max(ranks[index], offsets[page])
+        start = max(offsets[page], row - _MAX_SCAN_LENGTH)
+        end = min(base + first_ranks[page + 1], row + _MAX_SCAN_LENGTH)
+        while row > start and not _is_less(pool, row - 1, keys, index):
+            row -= 1
+        while row < end and _is_less(pool, row, keys, index):
+            row += 1
+        ranks[index] = row - base if start < row < end else -1
+    return ranks
+
+
+@numba.njit(cache=True, nogil=True)
+def _read_entries(
+    pool: np.ndarray, offsets: np.ndarray, first_ranks: np.ndarray, ranks: np.ndarray
+) -> np.ndarray:
+    rows = _find_pages(first_ranks, ranks)
+    for index, page in enumerate(rows):
+        rows[index] = offsets[page] + ranks[index] - first_ranks[page]
     entries = np.empty((len(ranks), pool.shape[1]), np.uint64)
     for index, row in enumerate(rows):
         prefetch_line(
@@ -135,22 +175,15 @@ def _read_entries(
     return entries
 
 
-@numba.njit(cache=True, nogil=True)
-def _merge_page(page: np.ndarray, changes: np.ndarray, merged: np.ndarray) -> int:
-    """Write the symmetric difference of `page` and `changes` to `merged`, and return its length."""
-    row = length = 0
-    for change in range(len(changes)):
-        while row < len(page) and _is_less(page, row, changes, change):
-            _copy_entry(page, row, merged, length)
-            row, length = row + 1, length + 1
-        if row < len(page) and not _is_less(changes, change, page, row):
-            row += 1
-        else:
-            _copy_entry(changes, change, merged, length)
-            length += 1
-    for remaining_row in range(row, len(page)):
-        _copy_entry(page, remaining_row, merged, length + remaining_row - row)
-    return length + len(page) - row
+@numba.njit(cache=True, nogil=True, inline="always")
+def _move_entries(
+    source: np.ndarray, source_row: int, target: np.ndarray, target_row: int, count: int
+) -> None:
+    size = 8 * source.shape[1]
+    if count > 0:
+        _memmove(
+            get_address(target) + target_row * size, get_address(source) + source_row * size, count * size
+        )
 
 
 @numba.njit(cache=True, nogil=True)
@@ -160,50 +193,80 @@ def _apply_changes(
     first_entries: np.ndarray,
     ranks: np.ndarray,
     changes: np.ndarray,
+    change_ranks: np.ndarray,
+    merged: np.ndarray,
     free_offsets: np.ndarray,
     free_count: int,
     capacity: int,
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray, int]:
-    """Return the new directory and `free_count`. A page that becomes small joins the one before it."""
-    size, fill = len(offsets) + free_count, capacity * 3 // 4
+    """Return the new directory and `free_count`, and update `change_ranks`. `merged` is scratch space.
+
+    A page is rewritten from its first change on, and only up to its last one if its length stays the same.
+    One that becomes small joins the page before it.
+    """
+    size, fill, page_count = len(offsets) + free_count, capacity * 3 // 4, len(offsets)
     new_offsets, new_ranks = np.empty(size, np.int64), np.zeros(size + 1, np.int64)
     new_entries = np.empty((size, pool.shape[1]), np.uint64)
-    merged = np.empty((capacity + len(changes), pool.shape[1]), np.uint64)
-    count = start = 0
-    for page in range(max(len(offsets), 1)):
-        end = start
-        while end < len(changes) and (
-            page + 1 >= len(offsets) or _is_less(changes, end, first_entries, page + 1)
-        ):
-            end += 1
-        offset, length = (offsets[page], ranks[page + 1] - ranks[page]) if len(offsets) else (0, 0)
-        if end == start:
-            new_offsets[count], new_ranks[count + 1] = offset, new_ranks[count] + length
-            _copy_entry(first_entries, page, new_entries, count)
-            count += 1
-            continue
-        length, start = _merge_page(pool[offset : offset + length], changes[start:end], merged), end
-        if len(offsets):
-            free_offsets[free_count], free_count = offset, free_count + 1
+    pages = _find_pages(ranks, change_ranks) if page_count else np.zeros(len(changes), np.int64)
+    count, change, page = 0, 0, 0
+    while True:
+        unchanged_count = (pages[change] if change < len(changes) else page_count) - page
+        _move_entries(first_entries, page, new_entries, count, unchanged_count)
+        for _ in range(unchanged_count):
+            new_offsets[count] = offsets[page]
+            new_ranks[count + 1] = new_ranks[count] + ranks[page + 1] - ranks[page]
+            count, page = count + 1, page + 1
+        if change == len(changes):
+            return new_offsets[:count], new_entries[:count], new_ranks[: count + 1], free_count
+        offset, old_length = (offsets[page], ranks[page + 1] - ranks[page]) if page_count else (0, 0)
+        head_length = change_ranks[change] - ranks[page]
+        row, length = head_length, head_length
+        while change < len(changes) and pages[change] == page:
+            later = change + _PREFETCH_DISTANCE
+            if later < len(changes) and page_count > 0:
+                later_row = offsets[pages[later]] + change_ranks[later] - ranks[pages[later]]
+                prefetch_line(get_address(pool) + later_row * pool.strides[0])
+            position = change_ranks[change] - ranks[page]
+            _move_entries(pool, offset + row, merged, length, position - row)
+            row, length = position, length + position - row
+            change_ranks[change] = new_ranks[count] + length
+            if row < old_length and _is_equal(pool, offset + row, changes, change):
+                row += 1
+            else:
+                _copy_entry(changes, change, merged, length)
+                length += 1
+            change += 1
+        tail_start, length = length, length + old_length - row
         previous_length = new_ranks[count] - new_ranks[max(count - 1, 0)]
-        if count > 0 and previous_length + length <= fill:
-            for row in range(length):
-                _copy_entry(merged, row, pool, new_offsets[count - 1] + previous_length + row)
+        joins_previous = count > 0 and previous_length + length <= fill
+        if page_count and 0 < length <= capacity and not joins_previous:
+            if tail_start != row:
+                _move_entries(pool, offset + row, pool, offset + tail_start, old_length - row)
+            _move_entries(merged, head_length, pool, offset + head_length, tail_start - head_length)
+            if head_length:
+                _copy_entry(first_entries, page, new_entries, count)
+            else:
+                _copy_entry(pool, offset, new_entries, count)
+            new_offsets[count], new_ranks[count + 1] = offset, new_ranks[count] + length
+            count, page = count + 1, page + 1
+            continue
+        _move_entries(pool, offset, merged, 0, head_length)
+        _move_entries(pool, offset + row, merged, tail_start, old_length - row)
+        if page_count:
+            free_offsets[free_count], free_count, page = offset, free_count + 1, page + 1
+        if joins_previous:
+            _move_entries(merged, 0, pool, new_offsets[count - 1] + previous_length, length)
             new_ranks[count] += length
             continue
         part_count = min(length, 1) if length <= capacity else -(-length // fill)
         for part in range(part_count):
             first, last = length * part // part_count, length * (part + 1) // part_count
             free_count -= 1
-            new_offsets[count], new_ranks[count + 1] = (
-                free_offsets[free_count],
-                new_ranks[count] + last - first,
-            )
-            for row in range(first, last):
-                _copy_entry(merged, row, pool, new_offsets[count] + row - first)
+            new_offsets[count] = free_offsets[free_count]
+            new_ranks[count + 1] = new_ranks[count] + last - first
+            _move_entries(merged, first, pool, new_offsets[count], last - first)
             _copy_entry(merged, first, new_entries, count)
             count += 1
-    return new_offsets[:count], new_entries[:count], new_ranks[: count + 1], free_count
 
 
 def sort_entries(entries: Entries) -> Entries:
@@ -227,10 +290,14 @@ class OrderedIndex:
     def __len__(self) -> int:
         return int(self._first_ranks[-1])
 
-    def toggle_entries(self, changes: Entries) -> None:
-        """Remove those of the sorted, distinct `changes` that are in the set, and add the others."""
+    def toggle_entries(self, changes: Entries) -> Indexes:
+        """Remove those of the sorted, distinct `changes` that are in the set, and add the others.
+
+        Returns what `find_ranks(changes)` would afterwards.
+        """
+        ranks = self.find_ranks(changes)
         if len(changes) == 0:
-            return
+            return ranks
         touched_count = min(len(changes), len(self._offsets))
         self._reserve_pages(2 * touched_count + len(changes) // (self._capacity * 3 // 4) + 1)
         self._offsets, self._first_entries, self._first_ranks, self._free_count = _apply_changes(
@@ -239,13 +306,22 @@ class OrderedIndex:
             self._first_entries,
             self._first_ranks,
             changes,
+            ranks,
+            np.empty((self._capacity + len(changes), changes.shape[1]), np.uint64),
             self._free_offsets,
             self._free_count,
             self._capacity,
         )
+        return ranks
 
-    def find_ranks(self, keys: Entries) -> Indexes:
-        return _find_ranks(self._pool, self._offsets, self._first_entries, self._first_ranks, keys)
+    def find_ranks(self, keys: Entries, hints: Indexes | None = None) -> Indexes:
+        """`hints` are any ranks. One that is near its key's result saves a search."""
+        if hints is None or len(self) == 0:
+            return _find_ranks(self._pool, self._offsets, self._first_entries, self._first_ranks, keys)
+        ranks = _scan_ranks(self._pool, self._offsets, self._first_ranks, keys, hints)
+        [rows] = (ranks < 0).nonzero()
+        ranks[rows] = self.find_ranks(keys.take(rows, axis=0))
+        return ranks
 
     def read_entries(self, ranks: Indexes) -> Entries:
         return _read_entries(self._pool, self._offsets, self._first_ranks, ranks)

@@ -52,6 +52,16 @@ class KeyColumns(NamedTuple):
     is_unknown: Mask | None = None
 
 
+class RankedEntries(NamedTuple):
+    """`ranks` are hints, which make a search for a nearby result cheaper and never change it."""
+
+    entries: Entries
+    ranks: Indexes
+
+    def select_rows(self, mask: Mask) -> "RankedEntries":
+        return RankedEntries(self.entries.compress(mask, axis=0), self.ranks[mask])
+
+
 class Ranges(NamedTuple):
     """Half-open ranges of ranks."""
 
@@ -171,28 +181,38 @@ class SortedRows:
     def clear(self) -> None:
         self._index = OrderedIndex(self._word_count)
 
-    def apply_step(self) -> Entries:
+    def apply_step(self) -> RankedEntries:
         """Bring the index to the end of the current step. Return the sorted entries of the changed rows."""
         relation = self._relation
         changes = self._read_sorted_entries(np.concatenate([relation.deleted, relation.added]))
         if len(self._index):
-            self._index.toggle_entries(changes)
-        else:
-            [slots] = AFTER_STEP[relation.states].nonzero()
-            is_first_load = len(slots) == len(relation.added) == len(changes)
-            self._index.toggle_entries(changes if is_first_load else self._read_sorted_entries(slots))
-        return changes
+            return RankedEntries(changes, self._index.toggle_entries(changes))
+        [slots] = AFTER_STEP[relation.states].nonzero()
+        if len(slots) == len(relation.added) == len(changes):
+            return RankedEntries(changes, self._index.toggle_entries(changes))
+        self._index.toggle_entries(self._read_sorted_entries(slots))
+        return RankedEntries(changes, self._index.find_ranks(changes))
 
-    def find_starts(self, entries: Entries, prefix_size: int) -> Indexes:
+    def find_starts(self, entries: Entries | RankedEntries, prefix_size: int) -> Indexes:
         """Return the number of rows whose first `prefix_size` bytes are less than those of each entry."""
-        return self._index.find_ranks(entries & self._build_mask(prefix_size))
+        keys, hints = entries if isinstance(entries, RankedEntries) else (entries, None)
+        return self._index.find_ranks(keys & self._build_mask(prefix_size), hints)
 
-    def find_ends(self, entries: Entries, prefix_size: int) -> Indexes:
+    def find_ends(self, entries: Entries | RankedEntries, prefix_size: int) -> Indexes:
         """Like `find_starts`, for less or equal."""
-        return self._index.find_ranks(entries | ~self._build_mask(prefix_size))
+        keys, hints = entries if isinstance(entries, RankedEntries) else (entries, None)
+        return self._index.find_ranks(keys | ~self._build_mask(prefix_size), hints)
 
-    def find_range(self, entries: Entries, prefix_size: int) -> Ranges:
+    def find_range(self, entries: Entries | RankedEntries, prefix_size: int) -> Ranges:
         return Ranges(self.find_starts(entries, prefix_size), self.find_ends(entries, prefix_size))
+
+    def move_starts(self, rows: RankedEntries, starts: Indexes, distance: int, prefix_size: int) -> Indexes:
+        """Return the start of the block `distance` rows before `starts`, within the groups of `rows`."""
+        return self._find_bounds(self.find_starts, rows, starts - distance, prefix_size)
+
+    def move_ends(self, rows: RankedEntries, ends: Indexes, distance: int, prefix_size: int) -> Indexes:
+        """Return the end of the block `distance` rows after `ends`, within the groups of `rows`."""
+        return self._find_bounds(self.find_ends, rows, ends + distance - 1, prefix_size)
 
     def find_value_ends(self, entries: Entries) -> Indexes:
         """Return where the rows of each entry's group end whose first key, with `NULLS LAST`, is not NULL."""
@@ -203,11 +223,15 @@ class SortedRows:
     def read_entries(self, ranks: Indexes) -> Entries:
         return self._index.read_entries(ranks)
 
+    def read_ranked_entries(self, ranks: Indexes) -> RankedEntries:
+        return RankedEntries(self.read_entries(ranks), ranks)
+
     def read_slots(self, ranks: Indexes) -> Indexes:
         return get_slots(self.read_entries(ranks))
 
-    def move_first_key(self, entries: Entries, distance: int) -> Entries:
+    def move_first_key(self, ranked: RankedEntries, distance: int) -> RankedEntries:
         """Add `distance` to the first sort key in its direction, up to the limits of its at most 8 bytes."""
+        entries, ranks = ranked
         entry_bytes, (start, end) = _convert_to_bytes(entries), self.prefix_sizes[:2]
         size = end - start - 1
         field = np.zeros((len(entries), 8), np.uint8)
@@ -216,7 +240,26 @@ class SortedRows:
         step = np.uint64(min(abs(distance), int(limit)))
         values = np.maximum(values, step) - step if distance < 0 else np.minimum(values, limit - step) + step
         entry_bytes[:, start + 1 : end] = _convert_to_bytes(values)[:, -size:]
-        return _convert_to_words(entry_bytes)
+        return RankedEntries(_convert_to_words(entry_bytes), ranks)
+
+    def _find_bounds(
+        self,
+        find_ranks: Callable[[RankedEntries, int], Indexes],
+        rows: RankedEntries,
+        ranks: Indexes,
+        prefix_size: int,
+    ) -> Indexes:
+        """Search for the block at each of `ranks`, or for the group of its row in `rows` if it is outside."""
+        if len(self._index) == 0:
+            return np.zeros(len(ranks), np.int64)
+        targets = self.read_ranked_entries(ranks.clip(0, len(self._index) - 1))
+        is_outside = targets.ranks != ranks
+        for word, mask in enumerate(self._build_mask(GROUP_SIZE)[: -(-GROUP_SIZE // 8)]):
+            is_outside |= (targets.entries[:, word] ^ rows.entries[:, word]) & mask != 0
+        bounds = np.empty(len(ranks), np.int64)
+        bounds[is_outside] = find_ranks(rows.select_rows(is_outside), GROUP_SIZE)
+        bounds[~is_outside] = find_ranks(targets.select_rows(~is_outside), prefix_size)
+        return bounds
 
     def _build_mask(self, prefix_size: int) -> Entries:
         return _convert_to_words((np.arange(8 * self._word_count) < prefix_size) * np.uint8(255))
