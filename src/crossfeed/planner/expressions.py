@@ -30,6 +30,7 @@ _TOTAL_OPERATORS = {
     "OPERATOR_IS_NULL",
     "OPERATOR_IS_NOT_NULL",
 }
+_INTEGER_TYPES = ("TINYINT", "SMALLINT", "INTEGER", "BIGINT")
 _WIDENING_TYPE_PATTERN = re.compile(r"SMALLINT|INTEGER|BIGINT|DOUBLE|DECIMAL\((?!38).*\)")
 
 
@@ -129,13 +130,22 @@ class _ExpressionBinder:
     def _is_total(self, node: Node, children: list[Node]) -> bool:
         """Return whether the operator of `node`, with its implicit casts, accepts all values."""
         if node["class"] == "CAST":
-            return bool(node["try_cast"] or node["type_expr"].get("type_name", "").upper() == "VARCHAR")
+            type_name = node["type_expr"].get("type_name", "").upper()
+            if node["try_cast"] or type_name == "VARCHAR":
+                return True
+            return type_name in _INTEGER_TYPES and self._is_integer_widening(node)
         if node["class"] == "FUNCTION":
             failure = get_function_traits(node["function_name"]).failure
             return failure == "never" or (failure == "pattern" and all(map(self._is_constant, children[1:])))
         if node["type"].startswith("COMPARE_") or node["type"] == "OPERATOR_COALESCE":
             return self._has_total_casts(children)
         return node["type"] in _TOTAL_OPERATORS
+
+    def _is_integer_widening(self, cast: Node) -> bool:
+        """PostgreSQL's dialect writes such a cast wherever two integer types meet."""
+        types = self._find_types([cast["child"], cast])
+        widths = [_INTEGER_TYPES.index(sql_type) for sql_type in types if sql_type in _INTEGER_TYPES]
+        return len(widths) == 2 and widths[0] <= widths[1]
 
     def _has_total_casts(self, operands: list[Node]) -> bool:
         """Return whether every value of the non-constant `operands` fits the common type of all."""
