@@ -6,13 +6,15 @@ from functools import cache, lru_cache
 from crossfeed.config.sql_views import SqlView, SqlViews
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier
+from crossfeed.planner.table_names import list_table_names
 from crossfeed.serving.definitions.service import StoredDefinitions
-from crossfeed.serving.definitions.table_names import NAME_KINDS, list_table_names
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.sql.lexer import MAX_TOKEN_COUNT, Token, tokenize_sql
+from crossfeed.serving.sql.lexer import MAX_TOKEN_COUNT, Token, TokenKind, tokenize_sql
 from crossfeed.serving.sql.postgres.relations import SavedRelation
 from crossfeed.serving.sql.syntax import VIEW_SCHEMA
 from crossfeed.serving.wire.startup import Login
+
+_NAME_KINDS = (TokenKind.WORD, TokenKind.QUOTED_NAME)
 
 
 def find_name(name: str, names: Collection[str], dialect: str) -> str | None:
@@ -24,7 +26,7 @@ def find_name(name: str, names: Collection[str], dialect: str) -> str | None:
 
 def mentions_saved_query(tokens: list[Token], lower_case_names: frozenset[str]) -> bool:
     return not lower_case_names.isdisjoint(
-        [text.strip('"').lower() for kind, text, _ in tokens if kind in NAME_KINDS]
+        [text.strip('"').lower() for kind, text, _ in tokens if kind in _NAME_KINDS]
     )
 
 
@@ -54,7 +56,7 @@ def expand_saved_queries(
     """In a nested query, each view's name gets its schema, so that no CTE of the caller can shadow it."""
     expanded: list[Token] = []
     end = 0
-    for table in list_table_names(tokens, dialect == "duckdb"):
+    for table in list_table_names([token.text for token in tokens], dialect == "duckdb"):
         if table.view_name is None:
             continue
         name = find_name(table.view_name, views, dialect)

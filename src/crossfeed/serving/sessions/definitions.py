@@ -10,11 +10,11 @@ import msgspec
 
 from crossfeed.cluster.transport.messages import ChangeViews
 from crossfeed.config.sql_views import CreateView, DropViews, SqlView, SqlViews, ViewStatement
+from crossfeed.planner.table_names import list_table_names
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.definitions.saved_queries import expand_saved_queries, find_name, mentions_saved_query
 from crossfeed.serving.definitions.service import ReadBuildError, RefreshDefinitions
-from crossfeed.serving.definitions.table_names import list_table_names
 from crossfeed.serving.errors import SqlError, SqlState, limit_nesting
 from crossfeed.serving.sql.commands import Query
 from crossfeed.serving.sql.definition_syntax import DefineView
@@ -106,7 +106,7 @@ class SessionDefinitions:
         known_names = [*definitions.sql_views, *definitions.file_names]
         view_names, reads_source, end = set(), False, 0
         stored_tokens: list[Token] = []
-        for table in list_table_names(tokens, dialect == "duckdb"):
+        for table in list_table_names([token.text for token in tokens], dialect == "duckdb"):
             if table.view_name is None:
                 reads_source |= table.path[0] not in _CATALOG_SCHEMAS
             elif (name := find_name(table.view_name, known_names, dialect)) or table.path[-1][:3] != "pg_":

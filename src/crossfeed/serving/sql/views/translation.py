@@ -17,9 +17,10 @@ from crossfeed.model.dialects import InputTable, PostgresSql, TranslatedSql
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier
-from crossfeed.planner.postgres_tables import VIEW_SCHEMA, find_table_names
+from crossfeed.planner.postgres_tables import find_table_names
 from crossfeed.planner.sandbox import get_empty_sandbox
 from crossfeed.planner.syntax import MAX_SQL_LENGTH, build_refusal
+from crossfeed.planner.table_names import VIEW_SCHEMA
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError, SqlState, limit_nesting
 from crossfeed.serving.sql.analysis.conversion import convert_tree

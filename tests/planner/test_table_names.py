@@ -1,6 +1,7 @@
 import pytest
 
-from crossfeed.serving.definitions.table_names import list_table_names
+from crossfeed.planner.postgres_tables import list_tokens
+from crossfeed.planner.table_names import list_table_names
 from crossfeed.serving.sql.lexer import tokenize_sql
 
 
@@ -26,7 +27,8 @@ from crossfeed.serving.sql.lexer import tokenize_sql
         ("SELECT 1 FROM a UNION ALL SELECT b, c FROM d WINDOW e AS (), f AS ()", "a d"),
     ],
 )
-def test_tables_are_found(sql, expected):
+@pytest.mark.parametrize("tokenize", [tokenize_sql, list_tokens])
+def test_tables_are_found(tokenize, sql, expected):
     """A star marks a table with an alias."""
-    tables = list_table_names(list(tokenize_sql(sql)), ignores_case=False)
+    tables = list_table_names([token.text for token in tokenize(sql)], ignores_case=False)
     assert " ".join(".".join(table.path) + "*" * table.has_alias for table in tables) == expected

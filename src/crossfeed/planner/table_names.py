@@ -4,16 +4,17 @@ Access control does not depend on this: a saved query is only replaced by its te
 like the client's own. A name that is missed here fails as an unknown table.
 """
 
-from collections.abc import Iterator
+import re
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from crossfeed.model.names import truncate_identifier
-from crossfeed.serving.sql.lexer import Token, TokenKind
-from crossfeed.serving.sql.syntax import VIEW_SCHEMA
-from crossfeed.serving.wire.startup import DATABASE_NAME
+from crossfeed.model.names import fold_case, truncate_identifier
 
-NAME_KINDS = (TokenKind.WORD, TokenKind.QUOTED_NAME)
+DATABASE_NAME = "crossfeed"
+VIEW_SCHEMA = "public"
+
+_NAME_PATTERN = re.compile(r'"(?:[^"]|"")*"|[A-Za-z_\x80-\U0010ffff][\w$\x80-\U0010ffff]*')
 _CLAUSE_KEYWORDS = {
     *("select", "where", "group", "having", "window", "order", "limit", "offset", "fetch", "for", "union"),
     *("intersect", "except", "qualify", "values", "with"),
@@ -35,7 +36,7 @@ class TableName(NamedTuple):
 
     @property
     def view_name(self) -> str | None:
-        return self.path[-1] if self.path[:-1] in ((), (VIEW_SCHEMA,)) else None
+        return truncate_identifier(self.path[-1]) if self.path[:-1] in ((), (VIEW_SCHEMA,)) else None
 
 
 @dataclass
@@ -48,13 +49,13 @@ class _Level:
     next_cte_name: str | None = None
 
 
-def list_table_names(tokens: list[Token], ignores_case: bool) -> Iterator[TableName]:
+def list_table_names(tokens: Sequence[str], ignores_case: bool) -> Iterator[TableName]:
     """Omit references to common table expressions. With `ignores_case`, those match in any case."""
 
     def get_key(name: str) -> str:
         return name.lower() if ignores_case else name
 
-    levels, keywords, index = [_Level()], ["", *(token.keyword for token in tokens), ""], 0
+    levels, keywords, index = [_Level()], ["", *map(fold_case, tokens), ""], 0
     while index < len(tokens):
         level, token, (previous, keyword) = levels[-1], tokens[index], keywords[index : index + 2]
         start, index = index, index + 1
@@ -84,11 +85,11 @@ def list_table_names(tokens: list[Token], ignores_case: bool) -> Iterator[TableN
                 if keyword == "with" and keywords[index + 1] == "recursive":
                     level.cte_names |= set(map(get_key, _list_cte_names(tokens[index + 1 :])))
         elif level.clause == "with" and previous in ("with", "recursive", ",") and keyword != "recursive":
-            level.next_cte_name = get_key(token.value)
-        elif expects_table and token.kind in NAME_KINDS:
+            level.next_cte_name = get_key(_parse_name(token))
+        elif expects_table and _NAME_PATTERN.fullmatch(token):
             while keywords[index + 1] == "." and index + 1 < len(tokens):
                 index += 2
-            path = tuple(truncate_identifier(item.value) for item in tokens[start:index:2])
+            path = tuple(map(_parse_name, tokens[start:index:2]))
             path = path[1:] if len(path) > 2 and path[0] == DATABASE_NAME else path
             following, is_shadowed = keywords[index + 1], get_key(path[-1]) in level.cte_names
             if (
@@ -96,19 +97,23 @@ def list_table_names(tokens: list[Token], ignores_case: bool) -> Iterator[TableN
                 and (keyword, following) != ("rows", "from")
                 and not (is_shadowed and len(path) == 1)
             ):
-                is_name = index < len(tokens) and tokens[index].kind in NAME_KINDS
+                is_name = index < len(tokens) and bool(_NAME_PATTERN.fullmatch(tokens[index]))
                 yield TableName(
                     start, index, path, is_name and following not in _NON_ALIAS_KEYWORDS, is_shadowed
                 )
 
 
-def _list_cte_names(tokens: list[Token]) -> Iterator[str]:
+def _parse_name(token: str) -> str:
+    return token[1:-1].replace('""', '"') if token.startswith('"') else fold_case(token)
+
+
+def _list_cte_names(tokens: Sequence[str]) -> Iterator[str]:
     """`tokens` follow WITH RECURSIVE, under which each CTE can read all."""
     depth, is_name = 0, True
     for token in tokens:
-        if depth < 0 or (not depth and token.keyword in ("select", "values", "table", "from")):
+        if depth < 0 or (not depth and fold_case(token) in ("select", "values", "table", "from")):
             return
         if is_name:
-            yield token.value
-        depth += {"(": 1, ")": -1}.get(token.text, 0)
-        is_name = not depth and token.text == ","
+            yield _parse_name(token)
+        depth += {"(": 1, ")": -1}.get(token, 0)
+        is_name = not depth and token == ","
