@@ -3,7 +3,6 @@
 DuckDB aggregates each batch of changed groups again, and the results are compared with the stored ones.
 """
 
-import math
 from collections.abc import Iterable, Iterator, Sequence
 from fractions import Fraction
 
@@ -32,6 +31,7 @@ from crossfeed.model.types import get_carried_type
 
 _HASH_INDEX = (GROUP_HASH_COLUMN,)
 _MAX_RECOMPUTED_ROW_COUNT = 1000  # Aggregating these takes as long as a query for one large group.
+_MAX_RECOMPUTED_MEDIAN_ROW_COUNT = 8  # For quantiles whose large groups all share two queries.
 
 
 class GroupSummaryOperator(LocalOperator):
@@ -104,6 +104,9 @@ class QuantileOperator(GroupSummaryOperator):
     def __init__(self, operation: GroupSummary, state: RangeState) -> None:
         super().__init__(operation, state)
         self._quantiles = operation.quantiles
+        self._max_recomputed_count = _MAX_RECOMPUTED_ROW_COUNT
+        if all(name == "quantile_disc" or float(fraction) == 0.5 for name, fraction in self._quantiles):
+            self._max_recomputed_count = min(_MAX_RECOMPUTED_ROW_COUNT, _MAX_RECOMPUTED_MEDIAN_ROW_COUNT)
         [name] = operation.calls[0].arguments
         [sql_type] = (item.type for item in state.plan.get_columns(operation.inputs[0]) if item.name == name)
         self._rows = SortedRows(self._input, [SortKey(sql_type, "ASC NULLS LAST")], self._read_keys)
@@ -114,7 +117,7 @@ class QuantileOperator(GroupSummaryOperator):
     def iterate_deltas(self, batch_row_count: int) -> Iterator[Delta]:
         rows, changes = self._rows, self._rows.apply_step()
         starts, ends = rows.find_range(changes, GROUP_SIZE).merge_overlaps()
-        is_large = ends - starts > _MAX_RECOMPUTED_ROW_COUNT
+        is_large = ends - starts > self._max_recomputed_count
         sizes = (ends - starts)[~is_large]
         slots = rows.read_slots(expand_ranges(starts[~is_large], sizes))
 
@@ -122,7 +125,9 @@ class QuantileOperator(GroupSummaryOperator):
             group_ids = np.repeat(np.arange(len(sizes)), sizes)
             for part in split_by_value(group_ids, batch_row_count):
                 yield self._aggregate_rows(slots[part], group_ids[part])
-            if len(large := starts[is_large]):
+            large_starts, group_count = starts[is_large], max(batch_row_count // 2, 1)
+            for start in range(0, len(large_starts), group_count):
+                large = large_starts[start : start + group_count]
                 first = rows.read_entries(large)
                 counts = rows.find_value_ends(first) - large
                 results = [self._compute_quantile(index, large, counts) for index in range(len(self._calls))]
@@ -135,7 +140,8 @@ class QuantileOperator(GroupSummaryOperator):
         (name, fraction), counts = self._quantiles[index], np.maximum(counts, 1)
         positions = (counts - 1) * float(fraction)
         if name == "quantile_disc":
-            positions = np.array([max(math.ceil(n * Fraction(fraction)) - 1, 0) for n in counts.tolist()])
+            numerator, denominator = Fraction(fraction).as_integer_ratio()
+            positions = np.array([max(n * numerator - 1, 0) // denominator for n in counts.tolist()])
         pairs = starts[:, None] + np.stack([np.floor(positions), np.ceil(positions)], axis=1).astype(np.int64)
         weights, groups, arrays = positions % 1, [], []
         for weight in np.unique(weights).tolist():
