@@ -1,13 +1,17 @@
 """An error in or beside a correlated subquery blocks a view exactly while an outer row needs it."""
 
+from random import Random
+
 import pytest
 
 from tests.engine.literal_tables import LiteralTables, count_view_rows
+from tests.engine.restartable_cluster import RestartableCluster
+from tests.planner.catalog import plan_sql
+from tests.seeds import FIRST_SEED
 
 AMOUNT = "(SELECT o.amount FROM db.o WHERE o.id = CAST(e.text AS INT))"
 EVENTS = "FROM db.e WHERE e.ref = o.id"
 FIRST_EVENT = f"SELECT o.id, (SELECT e.id {EVENTS} {{}}) AS x FROM db.o"
-GROUP_KEY = pytest.mark.xfail(strict=True, reason="an error in any key of a correlated group blocks")
 RANKING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only LIMIT 1 passes errors on")
 FALLIBLE_LIMIT = "ORDER BY CAST(e.text AS INT), e.id LIMIT 1"
 
@@ -31,8 +35,8 @@ def create_tables():
         FIRST_EVENT.format("ORDER BY CAST(e.text AS INT), e.id LIMIT 1"),
         FIRST_EVENT.format("AND e.id > o.amount ORDER BY CAST(e.text AS INT), e.id LIMIT 1"),
         "SELECT id FROM db.e WHERE EXISTS (FROM db.o WHERE o.id = e.ref AND CAST(e.text AS INT) > 0)",
-        pytest.param(f"FROM db.o WHERE amount IN (SELECT CAST(text AS INT) {EVENTS})", marks=GROUP_KEY),
-        pytest.param(f"FROM db.o WHERE EXISTS ({EVENTS} AND CAST(text AS INT) = amount)", marks=GROUP_KEY),
+        f"FROM db.o WHERE amount IN (SELECT CAST(text AS INT) {EVENTS})",
+        f"FROM db.o WHERE EXISTS ({EVENTS} AND CAST(text AS INT) = amount)",
         pytest.param(FIRST_EVENT.format(f"{FALLIBLE_LIMIT} OFFSET 1"), marks=RANKING),
         pytest.param(f"FROM db.o WHERE amount IN (SELECT e.id {EVENTS} {FALLIBLE_LIMIT})", marks=RANKING),
     ],
@@ -74,6 +78,39 @@ def test_error_in_a_needed_order_blocks_even_if_its_own_row_is_dropped(sql):
     tables = create_tables()
     tables.database.execute("UPDATE db.e SET ref = 1")
     assert tables.load_view(sql).errors.blocking.count
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"FROM db.o WHERE NOT EXISTS ({EVENTS} AND CAST(text AS INT) = amount)",
+        f"FROM db.o WHERE EXISTS ({EVENTS} AND CAST(text AS INT) = amount AND CAST(text AS DOUBLE) = amount)",
+        f"FROM db.o WHERE amount NOT IN (SELECT CAST(text AS INT) {EVENTS})",
+        f"SELECT id, amount IN (SELECT CAST(text AS INT) {EVENTS}) AS x FROM db.o",
+        "FROM db.o WHERE (id, amount) IN (SELECT ref, CAST(text AS INT) FROM db.e)",
+    ],
+)
+def test_failed_key_blocks_exactly_while_an_outer_row_has_its_other_key(sql):
+    random = Random(f"{FIRST_SEED} {sql}")
+    tables = LiteralTables(
+        o=("id BIGINT; amount BIGINT", 100, "VALUES (0, 0), (1, 1), (2, 2)"),
+        e=("id BIGINT; ref BIGINT; text VARCHAR", 10**6, "SELECT range, range, '1' FROM range(6)"),
+    )
+    cluster, outcomes = RestartableCluster(plan_sql(sql, tables.descriptions), 2, random), set()
+    for step in range(30):
+        row = [random.choice([0, 1, 2, 8, 9, None]), random.choice(["x", "x", "0", "1", "2", None])]
+        row = {10: [9, "x"], 20: [1, "x"]}.get(step, row)
+        tables.database.execute(f"UPDATE db.e SET ref = ?, text = ? WHERE id = {random.randrange(6)}", row)
+        if step % 10 == 0:
+            tables.database.execute("UPDATE db.e SET text = '2' WHERE text = 'x' AND ref <> ?", row[:1])
+            cluster.restart_workers(random.randint(1, 3))
+        tables.upsert_tables(cluster)
+        is_needed = bool(tables.database.sql("FROM db.e WHERE text = 'x' AND ref < 3").fetchall())
+        outcomes.add(is_needed)
+        assert bool(cluster.errors.blocking.count) == is_needed
+        if not is_needed:
+            assert count_view_rows(cluster) == tables.compute_expected_rows(sql.replace("CAST(", "TRY_CAST("))
+    assert outcomes == {False, True}
 
 
 @pytest.mark.parametrize(

@@ -14,6 +14,7 @@ from dataclasses import replace
 import msgspec
 
 from crossfeed.model.operations import TopRows
+from crossfeed.model.sql_functions import has_lazy_call
 from crossfeed.planner.clauses.derived import (
     TRUE,
     Call,
@@ -22,7 +23,7 @@ from crossfeed.planner.clauses.derived import (
     create_variable,
 )
 from crossfeed.planner.clauses.state import Bound, Query, QueryState
-from crossfeed.planner.join_keys import may_fail_despite_try
+from crossfeed.planner.join_keys import may_fail_despite_try, may_parse_text
 from crossfeed.planner.logical import Applied, Block, Predicate
 from crossfeed.planner.scalar import Scalar, Variable, compose_scalar, conjoin_scalars, guard_scalar
 from crossfeed.planner.source_types.terms import format_parameters
@@ -87,7 +88,7 @@ def _precompute_condition(condition: Scalar, values: dict[Variable, Scalar]) -> 
     if not condition.is_fallible:
         values[result] = is_true
         return Scalar.from_variable(result)
-    values[result] = replace(compose_scalar("BOOLEAN", "TRY(", is_true, ")"), is_fallible=False)
+    values[result] = _catch_failure(is_true)
     has_failed = compose_scalar("BOOLEAN", "(", values[result], " IS NULL)")
     arguments = {variable: Variable("argument", variable.type) for variable in condition.variables}
     values |= {new: guard_scalar(has_failed, Scalar.from_variable(old)) for old, new in arguments.items()}
@@ -128,7 +129,7 @@ def add_infallible_copy(block: Block, predicate: Predicate) -> Block:
 
 
 def bind_exists(state: QueryState, query: Query) -> Scalar:
-    return TRUE if query.is_single_row else _join_groups(state, query.block, query.correlation, {})
+    return TRUE if query.is_single_row else _join_matches(state, query.block, query.correlation)
 
 
 def bind_scalar_subquery(state: QueryState, query: Query) -> Scalar:
@@ -171,7 +172,7 @@ def bind_membership(
         raise build_refusal(
             "IN with a subquery on a constant, or on a type that cannot be a join key,", "Use EXISTS."
         )
-    has_match = _join_groups(state, query.block, query.correlation + _guard_outer_keys(pairs, guards), {})
+    has_match = _join_matches(state, query.block, query.correlation + _guard_outer_keys(pairs, guards))
     if is_condition:
         return has_match
     [(operand, value)] = pairs
@@ -204,6 +205,39 @@ def _defer_ranking_errors(query: Query) -> Block:
                 rows = replace(rows, operation=msgspec.structs.replace(operation, defers_errors=True))
                 return Block((rows,), query.block.steps)
     return query.block
+
+
+def _join_matches(state: QueryState, block: Block, pairs: KeyPairs) -> Scalar:
+    """Return whether a row has a match in `block` by `pairs`.
+
+    An error in a group's key would block the view. So an inner key that parses text is NULL where it fails,
+    and those rows are grouped again by the other keys. The result is an error where such a group matches.
+    """
+    parsed = [inner for _, inner in pairs if may_parse_text(inner) and _can_catch_failure(inner)]
+    other_pairs = tuple(pair for pair in pairs if pair[1] not in parsed)
+    if not (parsed and other_pairs):
+        return _join_groups(state, block, pairs, {})
+    caught = {inner: _catch_failure(inner) for inner in parsed}
+    result = _join_groups(
+        state, block, tuple((outer, caught.get(inner, inner)) for outer, inner in pairs), {}
+    )
+    for inner in caught:
+        is_null = _catch_failure(compose_scalar("BOOLEAN", "(", inner, " IS NULL)"))
+        has_failed = Predicate(compose_scalar("BOOLEAN", "(", is_null, " IS NULL)"), frozenset(block.scans))
+        count = Variable("count", "BIGINT")
+        _join_groups(state, block.add_steps(has_failed), other_pairs, {Call("count", (inner,)): count})
+        error = Scalar.from_variable(count)
+        result = guard_scalar(compose_scalar("BOOLEAN", "(", error, " IS NULL)"), result)
+    return result
+
+
+def _can_catch_failure(value: Scalar) -> bool:
+    """Inside `TRY`, an error cell counts even in a branch that is not taken."""
+    return not (may_fail_despite_try(value) or has_lazy_call(value.format_sql(lambda variable: "")))
+
+
+def _catch_failure(value: Scalar) -> Scalar:
+    return replace(compose_scalar(value.type, "TRY(", value, ")"), is_fallible=False)
 
 
 def _join_groups(state: QueryState, block: Block, pairs: KeyPairs, calls: Mapping[Call, Variable]) -> Scalar:
