@@ -126,7 +126,7 @@ def _find_pages(first_ranks: np.ndarray, ranks: np.ndarray) -> np.ndarray:
     for index, rank in enumerate(ranks):
         rank = max(min(rank, first_ranks[page_count] - 1), 0)
         if rank < first_ranks[page] or rank >= first_ranks[min(page + _SCANNED_PAGE_COUNT, page_count)]:
-            page = np.searchsorted(first_ranks, rank, side="right") - 1
+            page = int(np.searchsorted(first_ranks, rank, side="right")) - 1
         while rank >= first_ranks[page + 1]:
             page += 1
         pages[index] = page
