@@ -137,9 +137,9 @@ class WindowOperator(LocalOperator):
     def _find_altered_ranks(self, reach: Reach, segments: Ranges, starts: Indexes) -> Indexes:
         """Return the ranks, from `starts` to the ends of `segments`, whose stored results are outdated."""
         ranks, indexes = expand_ranges(starts, segments.ends - starts), self._functions[reach]
-        names = [self._result_names[index] for index in indexes]
-        stored = self.relation.read_columns(names, self._find_stored_slots(self._rows.read_slots(ranks)))
-        pairs = zip(self._evaluate_functions(reach, indexes, segments, ranks), stored, strict=True)
+        names, slots = [self._result_names[index] for index in indexes], self._rows.read_slots(ranks)
+        stored = self.relation.read_columns(names, self._find_stored_slots(slots))
+        pairs = zip(self._evaluate_functions(reach, indexes, segments, ranks, slots), stored, strict=True)
         is_equal: Mask = np.logical_and.reduce([compare_arrays(*pair) for pair in pairs])
         return ranks[~is_equal]
 
@@ -148,7 +148,7 @@ class WindowOperator(LocalOperator):
         slots = self._rows.read_slots(ranks)
         results: dict[str, pa.Array] = {}
         for reach, indexes in self._functions.items():
-            arrays = self._evaluate_functions(reach, indexes, affected, ranks)
+            arrays = self._evaluate_functions(reach, indexes, affected, ranks, slots)
             results |= {self._result_names[index]: item for index, item in zip(indexes, arrays, strict=True)}
         is_written = ~UNCHANGED[self._input.states[slots]]
         [old_rows] = (~is_written).nonzero()
@@ -165,7 +165,12 @@ class WindowOperator(LocalOperator):
         self._output_slots[slots[is_written]] = self.relation.added[added_count:]
 
     def _evaluate_functions(
-        self, reach: Reach, indexes: Sequence[int], affected: Ranges, affected_ranks: Indexes
+        self,
+        reach: Reach,
+        indexes: Sequence[int],
+        affected: Ranges,
+        affected_ranks: Indexes,
+        affected_slots: Indexes,
     ) -> list[pa.Array]:
         """Return the results of the functions at `indexes` for the rows at `affected_ranks`."""
         first, last = (
@@ -179,7 +184,7 @@ class WindowOperator(LocalOperator):
             expand_ranges(segments.starts, lengths),
             np.repeat(np.arange(len(lengths)), lengths),
         )
-        slots = self._rows.read_slots(ranks)
+        slots = affected_slots if len(ranks) == len(affected_ranks) else self._rows.read_slots(ranks)
         order_names = self._list_order_names(reach)
         arguments = (name for index in indexes for name in self._operation.functions[index].arguments)
         names = list(dict.fromkeys([*order_names, *arguments]))

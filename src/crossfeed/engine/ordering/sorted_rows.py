@@ -134,6 +134,13 @@ def _convert_to_bytes(entries: Entries) -> np.ndarray:
     return entries.astype(">u8").view(np.uint8)
 
 
+def _get_keys_and_hints(entries: Entries | RankedEntries, prefix_size: int) -> tuple[Entries, Indexes | None]:
+    """A scan to the end of a group takes longer than a search, since it has more cache misses in sequence."""
+    if not isinstance(entries, RankedEntries):
+        return entries, None
+    return entries.entries, entries.ranks if prefix_size > GROUP_SIZE else None
+
+
 def get_slots(entries: Entries) -> Indexes:
     return (entries[:, -1] & np.uint64(2 ** (8 * _SLOT_SIZE) - 1)).astype(np.int64)
 
@@ -195,12 +202,12 @@ class SortedRows:
 
     def find_starts(self, entries: Entries | RankedEntries, prefix_size: int) -> Indexes:
         """Return the number of rows whose first `prefix_size` bytes are less than those of each entry."""
-        keys, hints = entries if isinstance(entries, RankedEntries) else (entries, None)
+        keys, hints = _get_keys_and_hints(entries, prefix_size)
         return self._index.find_ranks(keys & self._build_mask(prefix_size), hints)
 
     def find_ends(self, entries: Entries | RankedEntries, prefix_size: int) -> Indexes:
         """Like `find_starts`, for less or equal."""
-        keys, hints = entries if isinstance(entries, RankedEntries) else (entries, None)
+        keys, hints = _get_keys_and_hints(entries, prefix_size)
         return self._index.find_ranks(keys | ~self._build_mask(prefix_size), hints)
 
     def find_range(self, entries: Entries | RankedEntries, prefix_size: int) -> Ranges:
