@@ -320,6 +320,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [One view returned another's rows](serving/long-view-names.md)
 - [NaN in a struct was sent as invalid JSON](serving/nested-nan-is-invalid-json.md)
 - [ANS-15: a DECIMAL in a list truncated the other numerics](serving/numeric-list-comparison.md)
+- [`AT TIME ZONE '+04'` had the wrong sign in a zone with that abbreviation](serving/offset-as-abbreviation.md)
 - [STOP-28: one user held up another](serving/one-user-holds-up-another.md)
 - [The elements of `unnest` on an unsorted view reached windows and aggregates out of order](serving/order-of-calls-on-a-view.md) *(superseded in part)*
 - [A JDBC statement failed because a column's name held a parameter's value](serving/parameter-in-column-name.md)
