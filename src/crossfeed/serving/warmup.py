@@ -21,7 +21,7 @@ from crossfeed.serving.maintained.change_log import gather_words
 from crossfeed.serving.maintained.groups import Groups, combine_groups
 from crossfeed.serving.maintained.multisets import Multisets
 from crossfeed.serving.scan import kernel, pruning, text_search
-from crossfeed.serving.scan.deltas import compute_delta, find_slot_rows
+from crossfeed.serving.scan.deltas import MarkedRows, compute_delta, find_slot_rows
 from crossfeed.serving.scan.distinct_summaries import (
     count_distinct_members,
     summarize_bitmaps,
@@ -105,3 +105,4 @@ def compile_serving_kernels(database: QueryDatabase) -> None:
     assert isinstance(multisets, Multisets)
     multisets.read_ranks(np.empty(0, np.int64), np.empty(0, np.int64))
     compute_delta(version, version)
+    MarkedRows(version, 0).mark_rows(np.empty(0, np.int64))
