@@ -65,8 +65,10 @@ $(BIN)/pip:
 		exit 1; } >&2
 	$(PYTHON) -m venv .venv
 
+# pip compiles bytecode on one core. Like pip, this ignores the files that do not compile.
 $(INSTALL_STAMP): pyproject.toml | $(BIN)/pip
-	$(BIN)/python -m pip install --quiet --editable '.[dev]'
+	$(BIN)/python -m pip install --quiet --no-compile --editable '.[dev]'
+	-$(BIN)/python -m compileall -qq -j 0 .venv/lib
 	@touch $@ $(DEMO_STAMP)
 
 $(DEMO_STAMP): pyproject.toml | $(BIN)/pip

@@ -23,6 +23,7 @@ Neither target was timed on an idle machine after these changes.
 | 28 files without `slow` took 25 to 168 s each, 1,290 s in all | They have the marker |
 | The kernels compiled in 97 s, nearly all in one process. MySQL's took another 9 s inside a test | Seven processes compile them, in 31 s under less load |
 | apt, pip, the linters, compilation and dbt's environment ran one after another, and servers were installed inside the first tests | They overlap |
+| pip compiled 33 CPU-seconds of bytecode on one core | `compileall` does, in 8 s. Before that, a fresh clone reached its first test in about 165 s |
 | A worker's shared PostgreSQL took up to 25 s to stop, because it synced every test's database | It is discarded |
 | Each worker collected for 22 s, with no bytecode | `make` lets pytest write it, which shortens later runs |
 | By its hash, a file of 14 system tests was the 185th of 196 slow files to start | A file with more tests is mixed into an earlier part of the run, at least the first half |
