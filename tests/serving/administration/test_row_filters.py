@@ -37,6 +37,7 @@ INVALID_FILTERS = {
     "aggregate": "max(id) > 0",
     "number": "id",
     "syntax": "region = ",
+    "literal": "id IS NULL OR id = 'secret'",
 }
 OTHER_FILTERS = {
     "apac": "region = 'APAC'",

@@ -136,8 +136,21 @@ def _bind_filter(database: QueryDatabase, view: StoredView, row_filter: str) -> 
         expression = _build_expression(ViewBinder(view, "UTC").bind_value(value))
         if _can_fail(nodes, read_columns):  # The error would quote a hidden row.
             expression = Expression(f"TRY(CAST({expression.sql} AS BOOLEAN))", expression.arguments)
+        else:
+            _check_literals(database, nodes, *read_columns)
         filters.append(expression)
     return filters
+
+
+def _check_literals(database: QueryDatabase, nodes: list[syntax.Node], column: Column) -> None:
+    """Raise `SqlError` if a string is not valid for the type of the `column` that it is compared with."""
+    casts = [f"CAST({text} AS {column.type})::VARCHAR" for text in _list_literals(nodes) if text[0] == "'"]
+    with translate_query_errors(), database.open_query_cursor() as cursor:
+        cursor.sql(f"SELECT [{', '.join(casts)}]").fetchall()
+
+
+def _list_literals(nodes: list[syntax.Node]) -> list[str]:
+    return [syntax.format_expression(node) for node in nodes if node["class"] == "CONSTANT"]
 
 
 def _can_fail(nodes: list[syntax.Node], columns: set[Column]) -> bool:
@@ -151,9 +164,10 @@ def _can_fail(nodes: list[syntax.Node], columns: set[Column]) -> bool:
     operands = syntax.walk_tree(nodes[0], _is_simple_comparison)
     if column.type != "BOOLEAN" and any(node.get("class") == "COLUMN_REF" for node in operands):
         return True
-    literals = [syntax.format_expression(node) for node in nodes if node["class"] == "CONSTANT"]
     is_integer = column.type in ("SMALLINT", "INTEGER", "BIGINT")
-    return not all(text.startswith("'") or (is_integer and text.isdecimal()) for text in literals)
+    return not all(
+        text.startswith("'") or (is_integer and text.isdecimal()) for text in _list_literals(nodes)
+    )
 
 
 def _is_simple_comparison(node: syntax.Node) -> bool:
