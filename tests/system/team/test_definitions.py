@@ -61,6 +61,25 @@ def test_materialized_view_is_maintained_replaced_and_dropped(shop, engineer):
     assert fetch_rows(engineer, "SELECT view_name FROM crossfeed.views") == {("sales",): 1}
 
 
+def test_view_of_the_file_follows_a_replaced_view_of_a_statement(shop, engineer):
+    sql = "CREATE OR REPLACE MATERIALIZED VIEW base AS SELECT {} FROM shop.orders WHERE amount = {}"
+    engineer.execute(sql.format("id", 1))
+    shop.set_views(sales=ORDERS_SQL, reader="SELECT id FROM base")
+    try:
+        shop.pipeline.wait_for_status("reader", "fresh")
+        engineer.execute(sql.format("id", 2))
+        expected = compute_rows(shop, "SELECT id FROM orders WHERE amount = 2")
+        shop.pipeline.wait_for(lambda: fetch_rows(engineer, "TABLE reader") == expected)
+        for refused_sql in (sql.format("amount", 3), "DROP MATERIALIZED VIEW base CASCADE"):
+            with pytest.raises(psycopg.errors.InvalidObjectDefinition, match="reader"):
+                engineer.execute(refused_sql)
+        assert fetch_rows(engineer, "TABLE reader") == expected
+    finally:
+        shop.set_views(sales=ORDERS_SQL)
+    names_sql = "SELECT view_name FROM crossfeed.views"
+    shop.pipeline.wait_for(lambda: ("reader",) not in fetch_rows(engineer, names_sql))
+
+
 @pytest.mark.parametrize("block", list_blocks("sql", [ROOT / "docs/guides/defining-views.md"]))
 def test_manuals_example_runs_in_postgres_dialect(shop, engineer, block):
     with shop.connect("engineer") as connection:
