@@ -444,6 +444,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 ## verify
 
 - [The fallback of `verify` rejected right views, or did not finish](verify/fallback-for-failures.md)
+- [Three false differences of `verify`](verify/false-differences.md)
 - [`verify` accepted a wrong keyless count that concurrent writes could explain](verify/keyless-count-under-writes.md) *(superseded in part)*
 - [`verify` failed on right keyless tables that the release verified](verify/keyless-table-without-a-replay.md)
 - [`verify --repair` during a rebuild left the rows wrong](verify/repair-during-rebuild.md)

@@ -149,6 +149,7 @@ Each has the problem, the options, their figures and the choice.
 
 ## testing
 
+- [Twenty layered views on 1,000 machines](testing/1000-machines.md)
 - [Audit of the promises](testing/audit.md)
 - [Baseline](testing/baseline.md)
 - [What the correctness fixes cost](testing/cost-of-correctness-fixes.md)

@@ -17,7 +17,7 @@ from typing import Literal
 
 import msgspec
 
-from crossfeed.model.operations import Operation, TopRows
+from crossfeed.model.operations import Operation, TopRows, Window
 from crossfeed.model.predicates import Comparison, Predicate
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, Column, TableSchema
 
@@ -260,6 +260,12 @@ class Plan(msgspec.Struct, frozen=True):
     @property
     def tied_rankings(self) -> list[TopRows]:
         return [stage for stage in self.stages if isinstance(stage, TopRows) and stage.has_tie_breaker]
+
+    @property
+    def tied_windows(self) -> list[Window]:
+        """Those with a tie breaker, unless only one stage has any."""
+        windows = [stage for stage in self.stages if isinstance(stage, Window) and stage.has_tie_breaker]
+        return windows if len(windows) > 1 or self.tied_rankings else []
 
     def get_join_stage(self, name: str) -> Stage:
         return next(stage for stage in self.join_stages if stage.name == name)

@@ -15,6 +15,8 @@ from crossfeed.model.schema import Column
 from crossfeed.model.types import get_carried_type
 
 CATALOG_NAME = "scratch data"  # No source's name has a space.
+# A schema of their own keeps the stored tables' names apart from those of the configured views.
+STORED_SCHEMA = f'"{CATALOG_NAME}"."stored rows"'
 _SETTINGS: dict[str, Any] = {
     "threads": 4,
     "memory_limit": "2GB",

@@ -9,7 +9,7 @@ with the planner's rewrite of its expressions. So is SQL whose result in DuckDB 
 import functools
 import itertools
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 
 import duckdb
 
@@ -27,7 +27,7 @@ from crossfeed.planner.references import parse_views
 from crossfeed.planner.sandbox import CLOCK_CALL, Sandbox, get_catalog_name
 from crossfeed.planner.syntax import Node, get_name_path, iterate_nodes
 from crossfeed.storage.records import ViewDefinition
-from crossfeed.verification.database import CATALOG_NAME, define_columns, insert_rows
+from crossfeed.verification.database import STORED_SCHEMA, define_columns, insert_rows
 from crossfeed.verification.error_suppression import (
     register_guard_functions,
     suppress_cast_errors,
@@ -36,11 +36,10 @@ from crossfeed.verification.error_suppression import (
 )
 from crossfeed.verification.planned_columns import restore_planned_columns
 from crossfeed.verification.report import EXAMPLE_COUNT, Difference, format_value_sql
-from crossfeed.verification.tied_rows import StoredHashes, remove_tie_breakers
+from crossfeed.verification.rewrites import keep_filters_above_windows, widen_products
+from crossfeed.verification.tied_rows import StoredHashes, has_ambiguous_windows, remove_tie_breakers
 from crossfeed.verification.version_copy import VersionCopy
 
-# A schema of their own keeps these tables' names apart from those of the configured views.
-_SCHEMA = f'"{CATALOG_NAME}"."stored rows"'
 _DESCRIPTIONS = {"< 0": "in the join but not in the view", "> 0": "in the view but not in the join"}
 _EXPRESSION_ERRORS = (
     duckdb.DataError,
@@ -69,9 +68,9 @@ def compare_with_join(
     """Compare the stored rows and the join as multisets."""
     plan, describe_table = definition.plan, restore_planned_columns(definition, view_sql, describe_table)
     view_sql = translate_views(definition.name, view_sql, describe_table)
-    database.execute(f"CREATE SCHEMA {_SCHEMA}")
+    database.execute(f"CREATE SCHEMA {STORED_SCHEMA}")
     for mirror in plan.mirrors:
-        name = f"{_SCHEMA}.mirror_{mirror.name}"
+        name = f"{STORED_SCHEMA}.mirror_{mirror.name}"
         database.execute(f"CREATE TABLE {name} ({', '.join(define_columns(mirror.table.columns))})")
         shards = (version.read_mirror_rows(mirror, shard) for shard in range(mirror.shard_count))
         insert_rows(database, name, itertools.chain.from_iterable(shards))
@@ -83,14 +82,16 @@ def compare_with_join(
     _define_clock(database, plan)
     # A table for the join's rows drops any collation, under which different strings would be equal.
     for name in ("actual", "expected"):
-        database.execute(f"CREATE TABLE {_SCHEMA}.{name} ({', '.join(define_columns(plan.columns))})")
-    insert_rows(database, f"{_SCHEMA}.actual", version.read_view_rows())
+        database.execute(f"CREATE TABLE {STORED_SCHEMA}.{name} ({', '.join(define_columns(plan.columns))})")
+    insert_rows(database, f"{STORED_SCHEMA}.actual", version.read_view_rows())
     outputs = ", ".join(f"#{number}::{get_carried_type(c.type)}" for number, c in enumerate(plan.columns, 1))
-    insert_sql = f"INSERT INTO {_SCHEMA}.expected SELECT {outputs} FROM {quote_identifier(definition.name)}"
+    insert_sql = (
+        f"INSERT INTO {STORED_SCHEMA}.expected SELECT {outputs} FROM {quote_identifier(definition.name)}"
+    )
 
     def compare_rows(*rewrites: _Rewrite) -> tuple[tuple[Difference, ...], bool]:
         """Return the differences, and whether an expression has failed."""
-        database.execute(f"TRUNCATE {_SCHEMA}.expected")
+        database.execute(f"TRUNCATE {STORED_SCHEMA}.expected")
         for suppressions in _SUPPRESSIONS:
             try:
                 database.execute(f"SET scalar_subquery_error_on_multiple_rows = {not suppressions}")
@@ -102,7 +103,17 @@ def compare_with_join(
                     raise
         return _find_differences(database, plan), bool(suppressions)
 
-    differences, _ = compare_rows()
+    differences, has_failures = compare_rows()
+    if differences and has_failures:
+        with suppress(duckdb.BinderException):  # A function may accept only the narrower type.
+            if not compare_rows(widen_products)[0]:
+                return ()
+    if differences and has_ambiguous_windows(database, plan, version):
+        raise DataError(
+            f"view {definition.name!r} cannot be compared with its mirrors, because several windows order "
+            "rows that are equal in every column that it reads, and can pair their results in any way",
+            "End each window's ORDER BY with a key, or rebuild the view with `verify --repair --force`.",
+        )
     if not (differences and plan.tied_rankings):
         return differences
     hashes = StoredHashes(database, plan, version)
@@ -126,7 +137,7 @@ def _define_clock(database: duckdb.DuckDBPyConnection, plan: Plan) -> None:
     for mirror in plan.mirrors:
         if mirror.table == CLOCK_DESCRIPTION.schema:
             column = f"c{mirror.table.value_names.index(CLOCK_TIME_COLUMN)}"
-            query = f"SELECT epoch_us({column}) FROM {_SCHEMA}.mirror_{mirror.name}"
+            query = f"SELECT epoch_us({column}) FROM {STORED_SCHEMA}.mirror_{mirror.name}"
             [(microseconds,)] = database.sql(query).fetchall()
     database.execute(f"CREATE MACRO {CLOCK_CALL} AS make_timestamptz({microseconds})")
 
@@ -134,7 +145,7 @@ def _define_clock(database: duckdb.DuckDBPyConnection, plan: Plan) -> None:
 def _has_error_cells(database: duckdb.DuckDBPyConnection, plan: Plan) -> bool:
     return any(
         database.sql(
-            f"SELECT 1 FROM {_SCHEMA}.mirror_{mirror.name} WHERE c{index} NOTNULL LIMIT 1"
+            f"SELECT 1 FROM {STORED_SCHEMA}.mirror_{mirror.name} WHERE c{index} NOTNULL LIMIT 1"
         ).fetchall()
         for mirror in plan.mirrors
         for index, column in enumerate(mirror.table.columns)
@@ -146,9 +157,10 @@ def _has_error_cells(database: duckdb.DuckDBPyConnection, plan: Plan) -> bool:
 def _find_differences(database: duckdb.DuckDBPyConnection, plan: Plan) -> tuple[Difference, ...]:
     database.execute(
         f"""
-        CREATE OR REPLACE TABLE {_SCHEMA}.differences AS
+        CREATE OR REPLACE TABLE {STORED_SCHEMA}.differences AS
         SELECT * EXCLUDE (weight), sum(weight) AS total FROM (
-            SELECT *, 1 AS weight FROM {_SCHEMA}.actual UNION ALL SELECT *, -1 FROM {_SCHEMA}.expected
+            SELECT *, 1 AS weight FROM {STORED_SCHEMA}.actual
+            UNION ALL SELECT *, -1 FROM {STORED_SCHEMA}.expected
         ) GROUP BY ALL HAVING total <> 0
         """
     )
@@ -181,7 +193,7 @@ def _create_views(
                     path[0] += " "
                 node["qualified_name"] = {"path": path}
                 _create_source_view(database, list(map(quote_identifier, path)), table, definition.plan)
-            for rewrite_query in rewrites:
+            for rewrite_query in (*rewrites, keep_filters_above_windows):
                 rewrite_query(query)
             sql = sandbox.format_query(query)
             database.execute(f"CREATE OR REPLACE VIEW {quote_identifier(view_name)} AS {sql}")
@@ -198,7 +210,7 @@ def _create_source_view(
             values |= {
                 column.name: f"c{index}::{column.type}" for index, column in enumerate(mirror.table.columns)
             }
-            rows = f"FROM {_SCHEMA}.mirror_{mirror.name}"
+            rows = f"FROM {STORED_SCHEMA}.mirror_{mirror.name}"
     select_list = ", ".join(
         f"{value} AS {quote_identifier(name)}"
         for name, value in values.items()
@@ -211,7 +223,7 @@ def _create_source_view(
 
 
 def _describe_rows(database: duckdb.DuckDBPyConnection, plan: Plan, sign: str) -> Difference | None:
-    rows = f"FROM {_SCHEMA}.differences WHERE total {sign}"
+    rows = f"FROM {STORED_SCHEMA}.differences WHERE total {sign}"
     [(row_count,)] = database.sql(f"SELECT sum(abs(total)) {rows}").fetchall()
     if not row_count:
         return None

@@ -17,14 +17,16 @@ import numpy as np
 import pyarrow as pa
 from duckdb.func import PythonUDFType
 
-from crossfeed.model.operations import TIE_BREAKER_ERROR_BIT
+from crossfeed.model.operations import TIE_BREAKER_ERROR_BIT, TopRows, Window
 from crossfeed.model.plan import Plan
 from crossfeed.planner.clauses.ties import TIE_BREAKER_FIELD
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.syntax import Node, iterate_nodes
+from crossfeed.verification.database import STORED_SCHEMA, insert_rows
 from crossfeed.verification.version_copy import VersionCopy
 
 _FUNCTION_NAME = "is_stored_hash"
+_HASH_TABLE = f"{STORED_SCHEMA}.window_hashes"
 
 
 class StoredHashes:
@@ -32,7 +34,8 @@ class StoredHashes:
 
     def __init__(self, database: duckdb.DuckDBPyConnection, plan: Plan, version: VersionCopy) -> None:
         # No row has the first hash. It keeps each result of `searchsorted` within the array.
-        hashes = [np.array([np.iinfo(np.uint64).max], np.uint64), *_read_hashes(plan, version)]
+        hashes = [np.array([np.iinfo(np.uint64).max], np.uint64)]
+        hashes += (item for ranking in plan.tied_rankings for item in _read_hashes(ranking, version))
         self._hashes, self._stored_counts = np.unique(np.concatenate(hashes), return_counts=True)
         self._stored_counts[-1] -= 1
         self._computed_counts = np.zeros_like(self._stored_counts)
@@ -77,6 +80,20 @@ class StoredHashes:
         return pa.array(is_stored)
 
 
+def has_ambiguous_windows(database: duckdb.DuckDBPyConnection, plan: Plan, version: VersionCopy) -> bool:
+    """Return whether a window orders equal rows that another window or a ranking may order differently."""
+
+    def has_equal_rows(window: Window) -> bool:
+        tables = (pa.table({"hash": hashes}) for hashes in _read_hashes(window, version))
+        database.execute(f"CREATE OR REPLACE TABLE {_HASH_TABLE} (hash UBIGINT)")
+        insert_rows(database, _HASH_TABLE, tables)
+        return bool(
+            database.sql(f"SELECT 1 FROM {_HASH_TABLE} GROUP BY hash HAVING count(*) > 1 LIMIT 1").fetchall()
+        )
+
+    return sum(map(has_equal_rows, plan.tied_windows)) + bool(plan.tied_rankings) > 1
+
+
 def remove_tie_breakers(query: Node) -> None:
     """Without the hash, DuckDB does not compute the columns that nothing else reads."""
     for window in _pop_tied_windows(query):
@@ -87,8 +104,7 @@ def _pop_tied_windows(query: Node) -> list[Node]:
     return [node for node in iterate_nodes(query) if node.pop(TIE_BREAKER_FIELD, False)]
 
 
-def _read_hashes(plan: Plan, version: VersionCopy) -> Iterator[np.ndarray]:
-    for ranking in plan.tied_rankings:
-        index = [column.name for column in ranking.columns].index(ranking.order[-1][0])
-        for rows in version.read_relation_rows(ranking.name):
-            yield rows.column(index).fill_null(np.uint64(TIE_BREAKER_ERROR_BIT)).to_numpy()
+def _read_hashes(stage: TopRows | Window, version: VersionCopy) -> Iterator[np.ndarray]:
+    index = [column.name for column in stage.columns].index(stage.order[-1][0])
+    for rows in version.read_relation_rows(stage.name):
+        yield rows.column(index).fill_null(np.uint64(TIE_BREAKER_ERROR_BIT)).to_numpy()

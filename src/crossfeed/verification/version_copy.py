@@ -46,7 +46,7 @@ class VersionCopy:
         shard_counts |= {plan.stages[-1].name: 1} | {
             mirror.name: mirror.shard_count for mirror in plan.mirrors
         }
-        shard_counts |= {ranking.name: 1 for ranking in plan.tied_rankings}
+        shard_counts |= {stage.name: 1 for stage in (*plan.tied_rankings, *plan.tied_windows)}
         self._shard_counts = shard_counts
         objects = LocalObjectStore(directory / "objects")
         self.record, layers = _download_version(storage, definition, objects)
@@ -74,7 +74,7 @@ class VersionCopy:
             )
 
     def read_relation_rows(self, relation: str) -> Iterator[pa.Table]:
-        """Yield the rows of all shards of the view, a mirror, a tied ranking or a semijoin's relation."""
+        """Yield the rows of all shards of the view, a mirror, a tied stage or a semijoin's relation."""
         for shard in range(self._shard_counts[relation]):
             yield from self._read_shard(relation, shard)
 

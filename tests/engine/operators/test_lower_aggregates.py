@@ -13,9 +13,9 @@ from crossfeed.planner.planner import plan_view
 from crossfeed.planner.rules import aggregate_below_dimensions as rule
 from tests.engine.literal_tables import LiteralTables, count_view_rows
 from tests.engine.operators.test_operators import SEED_COUNT, check_through_faults
+from tests.engine.operators.test_ties import verify_literal_view
 from tests.engine.random_tables import RandomTable
 from tests.engine.random_view import RandomView
-from tests.engine.reference import assert_verification_passes
 from tests.engine.restartable_cluster import RestartableCluster
 from tests.engine.test_error_cells import set_errors
 from tests.planner.catalog import build_table, plan_sql
@@ -240,20 +240,22 @@ def test_lower_sum_of_over_38_digits_blocks_the_view_only_while_the_join_keeps_i
 
 
 @pytest.mark.parametrize(
-    "amount",
-    [2, pytest.param(2 * 10**9, marks=pytest.mark.xfail(strict=True, reason="verify multiplies in 32 bits"))],
+    ("sql_type", "amount"), [("INTEGER", 2), ("INTEGER", 2 * 10**9), ("DECIMAL(18,2)", 9 * 10**15)]
 )
-def test_verification_accepts_a_product_of_38_digits(amount, tmp_path):
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(amount * rate) AS total FROM db.orders JOIN db.rates r ON r.id = ref",
+        "SELECT avg(x) FROM (SELECT 2 * (rate * amount) x FROM db.orders JOIN db.rates r ON r.id = ref)",
+    ],
+)
+def test_verification_accepts_a_product_of_38_digits(sql_type, amount, sql, tmp_path):
     tables = LiteralTables(
-        orders=("id BIGINT; ref BIGINT; amount INTEGER", 10**8, f"VALUES (1, 1, {amount})"),
+        orders=(f"id BIGINT; ref BIGINT; amount {sql_type}", 10**8, f"VALUES (1, 1, {amount})"),
         rates=("id BIGINT; rate INTEGER", 1, "VALUES (1, 3)"),
     )
-    sql = "SELECT sum(amount * rate) AS total FROM db.orders JOIN db.rates r ON r.id = ref"
-    descriptions = {item.schema.name: item for item in tables.descriptions}
-    assert_verification_passes(
-        tables.load_view(sql),
-        {"report": sql},
-        lambda _, name_parts: descriptions[name_parts[0]],
-        lambda mirror, _: tables.read_rows(mirror),
-        tmp_path,
-    )
+    cluster = tables.load_view(sql)
+    verify_literal_view(tables, cluster, sql, tmp_path)
+    tables.database.execute("UPDATE db.orders SET amount = amount + 1")
+    with pytest.raises(AssertionError, match="in the view but not in the join"):
+        verify_literal_view(tables, cluster, sql, tmp_path)

@@ -237,9 +237,7 @@ def test_left_side_of_an_as_of_join_is_loaded_last():
     assert [mirror.name for mirror in plan.mirrors] == ["tms_shipments", "erp_orders"]
 
 
-@pytest.mark.parametrize(
-    "zero", ["0.0", pytest.param("-0.0", marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
-)
+@pytest.mark.parametrize("zero", ["0.0", "-0.0"])
 def test_verify_keeps_a_filter_on_a_partition_key_above_its_window(zero, tmp_path):
     tables = LiteralTables(t=("id BIGINT; v DOUBLE", 100, f"VALUES (1, '0.0'), (2, '{zero}')"))
     sql = "SELECT id, n FROM (SELECT *, count(*) OVER (PARTITION BY v) n FROM db.t) WHERE v::VARCHAR = '0.0'"

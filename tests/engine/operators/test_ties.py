@@ -1,5 +1,7 @@
 """The engine and `crossfeed verify` choose the same of the rows that tie in an order."""
 
+from contextlib import suppress
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -171,3 +173,30 @@ def test_verification_tells_a_loser_with_an_error_from_an_equal_winner_with_null
     rows = "SELECT id, v FROM db.t UNION ALL SELECT id, NULL FROM db.t"
     _, verify_view = load_view_with_errors(f"FROM ({rows}) ORDER BY id < 0 LIMIT 20", 1, tmp_path)
     verify_view()
+
+
+TWO_WINDOWS = """SELECT row_number() OVER (PARTITION BY k ORDER BY rank) AS a,
+    row_number() OVER (ORDER BY rank) AS b
+    FROM (SELECT k, rank FROM db.t UNION ALL SELECT k, rank FROM db.u)"""
+
+
+def test_pairing_of_equal_rows_by_two_windows_is_not_a_difference(tmp_path):
+    tables = LiteralTables(t=(COLUMNS, 30, ROWS), u=(COLUMNS, 30, ROWS))
+    with suppress(DataError):  # DuckDB may also choose the engine's pairs.
+        verify_literal_view(tables, tables.load_view(TWO_WINDOWS, 3), TWO_WINDOWS, tmp_path)
+
+
+def test_wrong_row_of_two_windows_over_distinct_rows_is_a_difference(tmp_path):
+    tables = LiteralTables(t=(COLUMNS, 30, ROWS), u=(COLUMNS, 30, ROWS))
+    tables.database.execute("UPDATE db.t SET k = id; UPDATE db.u SET k = -1 - id")
+    cluster = tables.load_view(TWO_WINDOWS, 3)
+    verify_literal_view(tables, cluster, TWO_WINDOWS, tmp_path)
+    tables.database.execute("DELETE FROM db.t WHERE id = 0")
+    with pytest.raises(AssertionError, match="in the view but not in the join"):
+        verify_literal_view(tables, cluster, TWO_WINDOWS, tmp_path)
+
+
+def test_tied_right_rows_of_an_as_of_join_with_error_cells_are_not_a_difference(tmp_path):
+    sql = "SELECT a.id, b.v FROM db.t a ASOF JOIN db.t b ON a.k = b.k AND a.rank >= b.rank"
+    with pytest.raises(DataError, match="which tied rows"):
+        load_view_with_errors(sql, 2, tmp_path)[1]()
