@@ -20,9 +20,10 @@ at five extreme times against DuckDB found three kinds of row that the view kept
 | Fail for every infinite date | `(current_date - valid_to)::INT` is defined for `infinity`, which is a common value |
 | Compute the written difference once for each row, from the year 9999 | Chosen. It keeps every failure of the expression without naming any, and replaces two special cases |
 
-That is valid only if the clock's side stays between 1970 and 9999. So a difference is solved only if that side is the time itself under casts, truncations, zones and
-constant shifts. Any other is evaluated as written.
+That is valid only if the clock's side stays between 1971 and 9998. The first version proved this from a list of casts, truncations and shifts. PostgreSQL's dialect wraps
+those in checks and lambdas, so `current_date - day` lost its index there. Now the planner evaluates that side at one sample time, and leaves a difference as written if it is out of range.
+Each tick checks the range again, and fails outside it.
 
-What remains is an error, never a row: a time within 8,000 years of its type's minimum fails although DuckDB can subtract it from today.
+What remains are errors, never rows: that check, and a time within 8,000 years of its type's minimum, which DuckDB can subtract from today.
 
 Test: `test_difference_from_an_extreme_time_has_duckdbs_result_or_failure`, of which 6 cases failed.

@@ -9,11 +9,12 @@ import re
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
+from crossfeed.model.errors import ConfigError
 from crossfeed.planner.bands import TIME_TYPES
 from crossfeed.planner.clock_calls import has_clock_call, reads_clock
 from crossfeed.planner.expressions import bind_expression
 from crossfeed.planner.join_keys import convert_to_ordered_type
-from crossfeed.planner.sandbox import CLOCK_CALL, CLOCK_FUNCTION, Sandbox
+from crossfeed.planner.sandbox import CLOCK_CALL, Sandbox
 from crossfeed.planner.scalar import Scalar, Variable
 from crossfeed.planner.scope import Scope
 from crossfeed.planner.source_types.terms import Term, TermBuilder, list_operands, map_children
@@ -32,7 +33,12 @@ _STORED_TYPE_PATTERN = re.compile(r"[A-Z_ ]+|DECIMAL\([\d,]+\)")
 _DATE_DIFF_NAMES = ("date_diff", "datediff")
 _CALENDAR_UNITS = ("year", "quarter", "month", "day", "hour", "minute", "second")
 _MAX_OFFSET_DAYS = 1_000_000
-_SHIFT_FUNCTIONS = ("+", "-", "timezone", "date_trunc")
+_SOLVABLE_YEARS = "BETWEEN 1971 AND 9998"
+_SOLVABLE_TIME = (
+    f"CASE WHEN $1 IS NULL OR year($1) {_SOLVABLE_YEARS} THEN $1 "
+    f"WHEN CAST('the year of an expression of now() in a difference is not {_SOLVABLE_YEARS}' "
+    "AS BOOLEAN) THEN $1 END"
+)
 _DAY_MICROSECONDS = 86_400_000_000
 # An interval compares as its length with 30 days to a month.
 _INTERVAL_MICROSECONDS = "epoch_us($1 - to_months(12 * year($1)::INT)) + year($1) * 360 * 86400000000"
@@ -153,7 +159,7 @@ class ClockExpression:
             return None
         is_age = _is_clock_value(terms[0])
         clock, row = terms if is_age else terms[::-1]
-        if not (_is_clock_value(clock) and self._is_row_value(row) and self._is_near_now(clock)):
+        if not (_is_clock_value(clock) and self._is_row_value(row)):
             return None
         clock_type, row_type, limit_type = (self._bind_node(item).type for item in (clock, row, limit))
         if clock_type == row_type == "DATE" and limit_type in ("INTEGER", "BIGINT"):
@@ -164,8 +170,9 @@ class ClockExpression:
             return None
         sql = self._sandbox.format_expression(self._build_node(f"TRY({length})", limit))
         [(count,)] = self._sandbox.fetch_rows(f"SELECT {sql}")
-        if count is None or abs(count) > _MAX_OFFSET_DAYS * unit_count:
+        if count is None or abs(count) > _MAX_OFFSET_DAYS * unit_count or not self._is_solvable(clock):
             return None
+        clock = self._build_node(_SOLVABLE_TIME, clock)
         threshold = self._build_node(f"$1 + {offset.format(-count if is_age else count)}", clock)
         if difference.get("function_name") != "-" or clock_type != "DATE":  # That difference is a BIGINT.
             row = self._build_node(
@@ -173,20 +180,16 @@ class ClockExpression:
             )
         return row, _mirror_operator(operator) if is_age else operator, threshold
 
-    def _is_near_now(self, clock: Node) -> bool:
-        """Return whether the clock value is always between the years 1970 and 9999."""
-        node = clock
-        while node.get("function_name") != CLOCK_FUNCTION:
-            operands = list(filter(has_clock_call, list_operands(node)))
-            is_shift = node["class"] == "CAST" or node.get("function_name") in _SHIFT_FUNCTIONS
-            if not is_shift or len(operands) != 1 or self._bind_node(node).type not in TIME_TYPES:
-                return False
-            [node] = operands
-        sql = self._sandbox.format_expression(clock).replace(CLOCK_CALL, "TIMESTAMPTZ '2000-01-01'")
-        return self._sandbox.fetch_rows(f"SELECT TRY(year({sql}) BETWEEN 1971 AND 3000)") == [(True,)]
+    def _is_solvable(self, clock: Node) -> bool:
+        """Return whether the clock value is in `_SOLVABLE_YEARS` at a sample time."""
+        sql = self._sandbox.format_expression(clock).replace(CLOCK_CALL, "TIMESTAMPTZ '2025-01-01'")
+        try:
+            return self._sandbox.fetch_rows(f"SELECT year({sql}) {_SOLVABLE_YEARS}") == [(True,)]
+        except ConfigError:
+            return False
 
     def _substitute_latest_time(self, node: Node) -> Node:
-        """Replace each clock value in `node` by the latest time that `_is_near_now` allows."""
+        """Replace each clock value in `node` by a time after `_SOLVABLE_YEARS`."""
         if _is_clock_value(node):
             return self._build_node(f"CAST('9999-12-31' AS {self._bind_node(node).type})")
         return map_children(node, self._substitute_latest_time)

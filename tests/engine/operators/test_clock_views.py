@@ -278,3 +278,17 @@ def test_difference_from_an_extreme_time_has_duckdbs_result_or_failure(time_type
             assert cluster.errors.describe_blocking(), text
         else:
             assert count_view_rows(cluster) == expected_rows, text
+
+
+def test_clock_value_that_becomes_infinite_in_a_solved_difference_blocks_the_view():
+    clock = "CASE WHEN day(now()) = 31 THEN DATE 'infinity' WHEN day(now()) <> 2 THEN current_date END"
+    tables = LiteralTables(t=("id BIGINT; x DATE", 10**6, "VALUES (1, 'infinity'), (2, '2000-01-01')"))
+    view = ClockedTables(tables, f"SELECT id FROM db.t WHERE ({clock}) - x >= 3")
+    cluster = LocalCluster(view.plan, 1)
+    for day_count in range(4):
+        view.time = START_TIME + day_count * 24 * HOUR
+        cluster.apply(view.build_upserts())
+        if day_count == 1:
+            assert "1971 AND 9998" in cluster.errors.describe_blocking()
+        else:
+            assert count_view_rows(cluster) == view.compute_expected_rows()

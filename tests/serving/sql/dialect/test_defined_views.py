@@ -88,6 +88,10 @@ def test_refusal_names_the_construct(value, message):
         "created_at < now() - interval '90 days'",
         "now() - created_at > interval '2 hours'",
         "current_date - created_at::date <= 30",
+        "(current_date - 1) - created_at::date <= 30",
+        "(now() AT TIME ZONE 'Asia/Tokyo')::date - created_at::date <= 30",
+        "date_trunc('hour', now() - interval '1 day') - created_at > interval '2 hours'",
+        "localtimestamp - created_at::timestamp > interval '2 hours'",
     ],
 )
 def test_comparison_with_the_clock_uses_the_ordered_index(condition):
