@@ -145,6 +145,7 @@ Each has the problem, the options, their figures and the choice.
 - [Checksums of local files](storage/local-checksums.md)
 - [One paused node of MinIO](storage/paused-node.md)
 - [Restoring the metadata from the objects](storage/restore-from-objects.md)
+- [One slow bucket](storage/slow-bucket.md)
 - [Stored layers, manifests and takeover](storage/storage.md)
 
 ## testing
