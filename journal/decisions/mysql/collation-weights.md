@@ -23,3 +23,6 @@ MySQL treats none as a contraction, and MariaDB all. MySQL decomposes Hangul syl
 | The kernel | 0.37 and 0.39 s, and 0.90 s with the first load | 60 bytes |
 
 `tests/sources/mysql/test_collations.py` compares every character's weights with the server's, and a million pairs of random texts with its `=` and `>`. The latter failed with ICU in all four collations.
+
+One further run looked for contractions that the list might lack. It paired each character that has explicit weights with the others of its block of 256, and with U+00B7 and U+0300 to U+03FF.
+No weight differed in 16 million pairs on MariaDB 10.11.19, or in 14.5 million on each of MySQL 8.0.33 and 9.6.0. Later MariaDB releases are untested.
