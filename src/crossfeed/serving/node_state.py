@@ -37,7 +37,7 @@ class ReaderField(IntEnum):
     DUCKDB_BYTES = 3
     UNSPILLABLE_BYTES = 4
     IDLE_STREAM_COUNT = 5
-    LARGE_SCAN_COUNT = 6
+    RESERVED_BYTES = 6  # By large scans.
     RUNNING_COUNT = 7
     QUEUE_ENTRY_COUNT = 8
     QUEUE_UPDATED_AT = 9
@@ -60,7 +60,7 @@ class NodeState:
         self.values, self.readers, self._queues = map(np.reshape, parts, shapes)
         self.own = self.readers[reader_index]
         self._reader_index = reader_index
-        self._large_scan_lock = threading.Lock()
+        self._reservation_lock = threading.Lock()
 
     def get_time(self) -> float:
         return time.monotonic() + float(self.values[NodeField.CLOCK_OFFSET])
@@ -76,26 +76,26 @@ class NodeState:
     def count_running_queries(self) -> int:
         return int(sum(self.readers[:, ReaderField.RUNNING_COUNT].tolist()))
 
-    def try_start_large_scan(self, scan_bytes: int, max_node_bytes: float) -> bool:
-        """Count a scan that may use `scan_bytes`, unless it and those that run would pass `max_node_bytes`.
+    def try_reserve_bytes(self, byte_count: int, max_node_bytes: float) -> bool:
+        """Reserve memory for a large scan, unless the node would then pass `max_node_bytes`.
 
-        One can always run, besides those of paused readers. Two that start at once may both be refused.
+        One scan can always run, besides those of paused readers. Two that ask at once may both be refused.
         """
-        with self._large_scan_lock:
-            self.own[ReaderField.LARGE_SCAN_COUNT] += 1
+        with self._reservation_lock:
+            self.own[ReaderField.RESERVED_BYTES] += byte_count
             rows = self.readers.copy()
-            counts = rows[:, ReaderField.LARGE_SCAN_COUNT]
-            reader_bytes = np.maximum(rows[:, ReaderField.PRIVATE_BYTES], counts * scan_bytes).sum()
+            reserved = rows[:, ReaderField.RESERVED_BYTES]
+            reader_bytes = np.maximum(rows[:, ReaderField.PRIVATE_BYTES], reserved).sum()
             is_active = rows[:, ReaderField.HEARTBEAT_AT] > time.monotonic() - _MAX_HEARTBEAT_AGE
             is_active[self._reader_index] = True
             fits = self.values[NodeField.WRITER_BYTES] + reader_bytes <= max_node_bytes
-            is_started = bool(fits or counts[is_active].sum() == 1)
-            self.own[ReaderField.LARGE_SCAN_COUNT] -= not is_started
-            return is_started
+            is_reserved = bool(fits or reserved[is_active].sum() == byte_count)
+            self.own[ReaderField.RESERVED_BYTES] -= 0 if is_reserved else byte_count
+            return is_reserved
 
-    def end_large_scan(self) -> None:
-        with self._large_scan_lock:
-            self.own[ReaderField.LARGE_SCAN_COUNT] -= 1
+    def release_bytes(self, byte_count: int) -> None:
+        with self._reservation_lock:
+            self.own[ReaderField.RESERVED_BYTES] -= byte_count
 
     def write_queue(self, running: list[QueueEntry], waiting: list[QueueEntry]) -> None:
         if entries := (running + waiting)[:MAX_QUEUE_ENTRY_COUNT]:

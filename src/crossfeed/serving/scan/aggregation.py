@@ -78,10 +78,11 @@ def compute_groups(
     value_keepers = [item for item in aggregates if item.function not in ("count", "sum", "min", "max")]
     keeps_values = bool(value_keepers)
     state_count = min(group.maximum, plan.max_group_count) + sum(map(count_kept_values, value_keepers))
+    state_count, state_bytes = min(state_count, plan.max_row_count), 8 * (2 + len(aggregates))
     with (
-        plan.reserve_memory() if min(state_count, plan.max_row_count) > _LARGE_STATE_COUNT else nullcontext()
+        plan.reserve_memory(state_count * state_bytes) if state_count > _LARGE_STATE_COUNT else nullcontext()
     ):
-        return compute_in_ranges(plan, key_operands, 8 * (2 + len(aggregates)), keeps_values, compute_part)
+        return compute_in_ranges(plan, key_operands, state_bytes, keeps_values, compute_part)
 
 
 def _add_aggregates(states: GroupStates, aggregates: Sequence[Aggregate]) -> list[ResultReader]:

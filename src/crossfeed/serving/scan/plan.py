@@ -236,19 +236,18 @@ class ScanPlan:
         return results
 
     @contextmanager
-    def reserve_memory(self) -> Iterator[None]:
-        """Wait until the scan may use `max_state_bytes`. Long queries hold no admission slot."""
+    def reserve_memory(self, estimated_bytes: float = math.inf) -> Iterator[None]:
+        """Wait until the scan may use that, or `max_state_bytes`. Long queries hold no admission slot."""
         context = self.context
+        byte_count = int(min(estimated_bytes, context.max_state_bytes))
         while not context.large_scan_slots.acquire(timeout=POLL_INTERVAL_SECONDS):
             self.check_canceled()
         with ExitStack() as stack:
             stack.callback(context.large_scan_slots.release)
-            while not context.node_state.try_start_large_scan(
-                context.max_state_bytes, context.max_node_bytes
-            ):
+            while not context.node_state.try_reserve_bytes(byte_count, context.max_node_bytes):
                 time.sleep(POLL_INTERVAL_SECONDS)
                 self.check_canceled()
-            stack.callback(context.node_state.end_large_scan)
+            stack.callback(context.node_state.release_bytes, byte_count)
             yield
 
     def watch_tasks(self, tasks: Iterable[TaskT]) -> Iterator[TaskT]:
