@@ -62,6 +62,19 @@ Test: `test_unneeded_failure_that_try_does_not_catch_does_not_block`.
 - The ranking of a correlated `LIMIT` with `OFFSET`, or under `IN`, passed its errors on. Two cases of
   `test_error_in_a_needed_order_blocks_even_if_its_own_row_is_dropped` failed: the view was published although its rows depended on the error.
 
+## A key of `EXISTS` or `IN` that parses text: fixed
+
+In `EXISTS (... WHERE e.order_id = o.id AND e.ref::INT = o.amount)` the cast was one of two group keys, and an error in a key blocks. The key is now
+in `TRY`. A second correlated aggregate counts the cast over only the rows where it fails, by the other keys. It is empty without errors, and otherwise
+marks its groups, so the result is an error for exactly the outer rows with those keys. `has_match AND count IS NULL` would be wrong, since a
+false operand excuses the other, so it is a `CASE`.
+
+Joining to the outer values instead was rejected: their aggregate blocks at any error in `o.amount`, which would stop other views. Keys that fail only by
+an overflow are left alone, because the further join would cost every such view a stage. So are keys with `CASE` or `coalesce`, whose untaken
+branches would read error cells inside `TRY`.
+
+Test: `test_failed_key_blocks_exactly_while_an_outer_row_has_its_other_key`.
+
 ## Open
 
 - `WHERE a.x < b.y AND CAST(a.s AS INTEGER) = b.k`. The failed key has no matches, so only a scan of all of `b`, in all
@@ -69,9 +82,7 @@ Test: `test_unneeded_failure_that_try_does_not_catch_does_not_block`.
   join that views refuse. Not attempted beyond this analysis.
 - A `GROUP BY` subquery whose group a later join or filter drops. The mechanism above would do, but would store every
   aggregate twice.
-- `EXISTS (... WHERE e.order_id = o.id AND e.ref::INT = o.amount)`, and the same with `IN`. The cast is one of two group keys, so
-  deferring its error takes a second aggregate and join on the other key alone. Not attempted. Joining to the outer
-  values instead was rejected: their aggregate blocks at any error in `o.amount`, which would stop other views.
+- A failed inner key of a scalar subquery, or of one with its own `GROUP BY` or `LIMIT`. Their groups are built before the join that could decide.
 - A subquery in a branch that is not taken still computes its key for all rows after a test that can fail, or beside a correlated
   inequality. `test_unmatched_row_errors.py` shows the first.
 

@@ -6,10 +6,12 @@ from random import Random
 import pytest
 
 from crossfeed.model.dialects import PostgresSql
+from crossfeed.model.errors import ConfigError
+from crossfeed.model.operations import Unnest
 from crossfeed.planner.planner import plan_view
 from tests.engine import random_windows
 from tests.engine.restartable_cluster import RestartableCluster
-from tests.planner.catalog import create_describer
+from tests.planner.catalog import build_table, create_describer
 from tests.seeds import FIRST_SEED
 from tests.serving.sql.dialect.defined_views import format_view_rows
 from tests.serving.sql.dialect.reference import Verdict, compare_answers, copy_relation, fetch_answer
@@ -62,21 +64,36 @@ def generate_combined_view(random, has_ties):
     )
 
 
-def generate_postgres_view(generate_view, random, connection):
-    """Skip the views that PostgreSQL itself rejects, such as those with `ASOF JOIN`."""
+def plan_random_view(generate_view, random, tables, connection):
+    """Skip the views that PostgreSQL rejects, as with `ASOF JOIN`, and range joins of mixed types."""
     for _ in range(100):
         sql = generate_view(random, has_ties=False)
         for pattern, replacement in _REPLACEMENTS.items():
             sql = re.sub(pattern, replacement, sql)
-        if not fetch_answer(connection, sql).error:
-            return sql
-    pytest.fail(f"PostgreSQL rejects every view of {generate_view.__name__}")
+        if fetch_answer(connection, sql).error:
+            continue
+        print(sql)
+        try:
+            return sql, plan_view(
+                "report", {"report": PostgresSql(sql)}, create_describer(tables.descriptions)
+            )
+        except ConfigError as error:
+            if "a join with no equality" not in str(error):
+                raise
+    pytest.fail(f"every view of {generate_view.__name__} is rejected")
 
 
 def copy_tables(tables, connection):
     connection.execute("DROP SCHEMA IF EXISTS db CASCADE; CREATE SCHEMA db")
     for name in ("db.a", "db.b"):
         copy_relation(tables.database.sql(f"FROM {name}"), connection, name)
+
+
+def test_range_join_on_integers_of_two_widths_is_accepted():
+    sql = "SELECT a.id FROM db.a JOIN db.b ON b.n BETWEEN coalesce(a.k, a.id) AND a.n"
+    tables = [build_table(name, "id BIGINT; k INTEGER; n BIGINT", 10**8) for name in ("db.a", "db.b")]
+    plan = plan_view("report", {"report": PostgresSql(sql)}, create_describer(tables))
+    assert any(isinstance(stage, Unnest) for stage in plan.stages)
 
 
 @pytest.mark.parametrize(
@@ -97,8 +114,7 @@ def test_random_view_equals_postgres_at_every_version(seed, generate_view, refer
     with reference.connect() as connection:
         connection.execute("SET TimeZone = 'UTC'")
         copy_tables(tables, connection)
-        print(sql := generate_postgres_view(generate_view, random, connection))
-        plan = plan_view("report", {"report": PostgresSql(sql)}, create_describer(tables.descriptions))
+        sql, plan = plan_random_view(generate_view, random, tables, connection)
         cluster = RestartableCluster(plan, random.randint(1, 3), random)
         tables.upsert_tables(cluster)
         for version in range(7):
