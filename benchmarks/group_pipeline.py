@@ -3,6 +3,7 @@
     python benchmarks/group_pipeline.py DIRECTORY ORDER_COUNT VIEW_COUNT CHANGE_RATE group|apart [CPU...]
 
 Half of the views are aggregates, and every fourth reads another view. The oracle checks each at the end.
+The pipeline has one worker for every two of its CPUs, or four. Every 4 s, 30% of the orders change their tier.
 """
 
 import sys
@@ -37,6 +38,7 @@ def main(directory, order_count, view_count, change_rate, mode, *cpus):
         extra_views={f"view{index}": define_view(index) for index in range(1, int(view_count))},
         group_name="freight" if mode == "group" else None,
         sample_count=0,
+        worker_count=len(cpus) // 2 or 4,
         pipeline_cpus=frozenset(map(int, cpus)) or None,
     )
     report = run_benchmark(scenario, Path(directory), lambda message: print(message, flush=True))
