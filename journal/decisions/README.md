@@ -41,11 +41,12 @@ Each has the problem, the options, their figures and the choice.
 - [The exchange between workers](engine/exchange.md) *(superseded in part)*
 - [`min` and `max` rank distinct values](engine/extremes-of-distinct-values.md)
 - [Fan-outs](engine/fan-out.md) *(superseded)*
-- [The fixed cost of a step in the workers](engine/fixed-cost-of-a-step.md)
+- [The fixed cost of a step in the workers](engine/fixed-cost-of-a-step.md) *(superseded in part)*
 - [Changes per CPU-second, against Flink](engine/flink-comparison.md)
 - [A view joins its group by a fill, not by a merge](engine/groups-fill-in-place.md) *(superseded in part)*
 - [Hot keys](engine/hot-keys.md)
 - [Late-bound dimensions](engine/late-binding.md)
+- [What layered views repeat: filters, unused joins and fan-outs](engine/layered-views.md)
 - [The engine as a graph of operators](engine/operator-graph.md) *(superseded in part)*
 - [Aggregates, subqueries and other operators](engine/operators.md) *(superseded in part)*
 - [Windows, as-of joins and quantiles on one ordered index](engine/ordered-operators.md)

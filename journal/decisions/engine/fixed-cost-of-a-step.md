@@ -1,5 +1,7 @@
 # The fixed cost of a step in the workers
 
+> Superseded in part by [What layered views repeat](layered-views.md).
+
 ## Problem
 
 [At full size](../testing/where-the-time-goes.md), a step of 12,000 changes on 128 workers took 0.24 s against a limit of 0.025 s, and a worker waited for others for 0.135 s of it.
