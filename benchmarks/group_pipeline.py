@@ -3,7 +3,7 @@
     python benchmarks/group_pipeline.py DIRECTORY ORDER_COUNT VIEW_COUNT CHANGE_RATE group|apart [CPU...]
 
 Half of the views are aggregates, and every fourth reads another view. The oracle checks each at the end.
-The pipeline has one worker for every two of its CPUs, or four. Every 4 s, 30% of the orders change their tier.
+The pipeline has one worker for every two CPUs, or four. Every 4 s, 30% of the orders change their tier.
 """
 
 import sys
