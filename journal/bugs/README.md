@@ -319,6 +319,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [`LIMIT` over a lateral call was wrong for some calls, and slow for the others](serving/limit-over-a-lateral-call.md)
 - [One view returned another's rows](serving/long-view-names.md)
 - [NaN in a struct was sent as invalid JSON](serving/nested-nan-is-invalid-json.md)
+- [A gateway denied a view that another had just created](serving/new-view-unknown-to-another-gateway.md)
 - [ANS-15: a DECIMAL in a list truncated the other numerics](serving/numeric-list-comparison.md)
 - [`AT TIME ZONE '+04'` had the wrong sign in a zone with that abbreviation](serving/offset-as-abbreviation.md)
 - [STOP-28: one user held up another](serving/one-user-holds-up-another.md)

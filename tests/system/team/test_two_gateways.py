@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import signal
 import subprocess
 import sys
 import threading
@@ -36,7 +37,7 @@ def run_gateway(shop, port):
     with subprocess.Popen([*command, "--listen", f"127.0.0.1:{port}"]) as process:
         try:
             shop.pipeline.wait_for(lambda: can_connect(shop, port))
-            yield
+            yield process
         finally:
             process.kill()
 
@@ -60,11 +61,24 @@ def run_cluster(directory, shard_count=0):
             yield shop
 
 
+def check_view_created_during_pause(engineer, analyst, gateway, view_name):
+    """The gateway may have yet to load the view, but must not deny that it exists and is published."""
+    gateway.send_signal(signal.SIGSTOP)
+    try:
+        engineer.execute(f"CREATE MATERIALIZED VIEW {view_name} AS SELECT id FROM shop.orders WHERE id = 1")
+    finally:
+        gateway.send_signal(signal.SIGCONT)
+    try:
+        assert analyst.execute(f"TABLE {view_name}").fetchall() == [(1,)]
+    except psycopg.errors.ObjectNotInPrerequisiteState as error:
+        assert "not served yet" in str(error)
+
+
 def test_other_gateway_has_the_definitions_and_resumes_a_subscription(tmp_path):
     reservation, generator = PortReservation(), random.Random(3)
     with run_cluster(tmp_path) as shop:
         with (
-            run_gateway(shop, reservation.port),
+            run_gateway(shop, reservation.port) as gateway,
             shop.connect("engineer") as engineer,
             shop.connect("analyst", port=reservation.port) as analyst,
         ):
@@ -72,6 +86,8 @@ def test_other_gateway_has_the_definitions_and_resumes_a_subscription(tmp_path):
             for number in (1, 2):
                 engineer.execute(f"CREATE OR REPLACE VIEW first AS SELECT id FROM sales WHERE id = {number}")
                 assert analyst.execute("TABLE first").fetchall() == [(number,)]
+            for number in range(3):
+                check_view_created_during_pause(engineer, analyst, gateway, f"late_{number}")
             subscriber = Subscriber(shop, "analyst", port=reservation.port)
             subscriber.read_until(0)
             change_rows(shop, generator)

@@ -22,6 +22,7 @@ from crossfeed.serving.sql.lexer import Token, join_tokens
 from crossfeed.serving.sql.settings import SessionSettings
 from crossfeed.serving.sql.syntax import VIEW_SCHEMA
 from crossfeed.serving.sql.system_catalog import STATUS_SCHEMA
+from crossfeed.serving.store.view_state import SnapshotScope
 from crossfeed.serving.wire.pg_types import ResultColumn
 from crossfeed.serving.wire.startup import Login
 
@@ -34,27 +35,40 @@ ResultT = TypeVar("ResultT")
 
 class SessionDefinitions:
     def __init__(
-        self, context: ReaderContext, login: Login, settings: SessionSettings, cancellation: Cancellation
+        self,
+        context: ReaderContext,
+        login: Login,
+        settings: SessionSettings,
+        cancellation: Cancellation,
+        confirm_version: Callable[[SnapshotScope], object],
     ) -> None:
         self._context = context
         self._login = login
         self._settings = settings
         self._cancellation = cancellation
+        self._confirm_version = confirm_version
 
     def run_expanded(self, query: Query, handle_query: Callable[[Query], ResultT]) -> ResultT:
         """Call `handle_query` with the saved queries expanded, as they are stored now.
 
         Another gateway may have changed them, so this one asks before it uses one or reports a missing table.
+        That table may also be a materialized view of which it has not yet been told.
         """
-        self._context.database.get_latest_views()  # Waits for the updates that other readers may have.
-        names = self._context.definitions.saved_names
+        views = self._context.database.get_latest_views()  # Waits for the updates that other readers have.
+        definitions = self._context.definitions
+        names = definitions.saved_names
         if names and mentions_saved_query(query.tokens, names):
             self._refresh_definitions()
             return handle_query(self._expand_query(query))
         try:
             return handle_query(query)
         except SqlError as error:
-            if error.state != SqlState.UNDEFINED_TABLE or not self._refresh_definitions():
+            if error.state != SqlState.UNDEFINED_TABLE:
+                raise
+            self._refresh_definitions()
+            self._confirm_version(SnapshotScope(frozenset()))
+            has_same_views = self._context.database.get_latest_views().keys() == views.keys()
+            if has_same_views and self._context.definitions is definitions:
                 raise
         return handle_query(self._expand_query(query))
 
@@ -86,12 +100,9 @@ class SessionDefinitions:
     def _ask_writer(self, request: Any) -> Any:
         return self._context.wait_for_writer(self._cancellation, request)
 
-    def _refresh_definitions(self) -> bool:
-        """Return whether they have changed."""
-        previous = self._context.definitions
-        if self._context.confirm_version or not previous.file_names:
+    def _refresh_definitions(self) -> None:
+        if self._context.confirm_version or not self._context.definitions.file_names:
             self._ask_writer(RefreshDefinitions())
-        return self._context.definitions is not previous
 
     def _expand_query(self, query: Query) -> Query:
         views, dialect = self._context.definitions.sql_views, self._settings.dialect

@@ -66,7 +66,9 @@ class SnapshotReader:
         self._execution = QueryExecution(
             context, transaction, self._compiler, self.front_end, cancellation, write_warning
         )
-        self.definitions = SessionDefinitions(context, login, settings, cancellation)
+        self.definitions = SessionDefinitions(
+            context, login, settings, cancellation, transaction.confirm_version
+        )
         self._waiter = PositionWaiter(context, login, transaction, cancellation)
 
     def describe_query(self, query: Query, reads_rows: bool = False) -> list[ResultColumn]:

@@ -21,6 +21,7 @@ from crossfeed.cluster.transport.messages import ViewReport
 from crossfeed.model.errors import TransientError
 from crossfeed.model.names import fold_case
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
+from crossfeed.model.status import LOADING_MESSAGE
 from crossfeed.serving.store.build_follower import BuildFollower
 from crossfeed.serving.store.build_reports import build_unserved_status, mark_stale
 from crossfeed.serving.store.checkpoint_copies import delete_copies
@@ -143,7 +144,8 @@ class Follower:
             if spellings.get(fold_case(name), name) != name:
                 continue  # The view is declared with a later catalog, once `run` has removed its old name.
             if name not in self._database.get_latest_views():
-                self._database.set_status(build_unserved_status(name, "starting", records.values()))
+                message = LOADING_MESSAGE if record and record.version is not None else "starting"
+                self._database.set_status(build_unserved_status(name, message, records.values()))
             if record and build not in self._builds:
                 self._builds_by_name[name].add(build)
                 self._builds[build] = BuildFollower(

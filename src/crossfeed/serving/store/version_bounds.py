@@ -61,12 +61,18 @@ class CommittedViews(NamedTuple):
         """Return `views` without the versions below `ranks` and the builds that have left the catalog."""
         result = dict(views)
         for name, state in views.items():
-            if not (snapshot_id := state.status.snapshot_id):
-                continue
-            if (snapshot_id.build, state.status.version or 0) < self.ranks.get(name, NO_RANK):
+            if snapshot_id := state.status.snapshot_id:
+                is_behind = (snapshot_id.build, state.status.version or 0) < self.ranks.get(name, NO_RANK)
+            else:  # A status from before the view's first version has the progress of its backfill.
+                is_behind = bool(self.source_names.get(name)) and not state.status.unserved_sources
+            if is_behind:
                 status = ViewStatus(name, None, (), LOADING_MESSAGE, unserved_sources=self.source_names[name])
                 result[name] = ViewState(status, state.table)
-            elif snapshot_id.build not in self.view_names and snapshot_id.build < self.next_build:
+            elif (
+                snapshot_id
+                and snapshot_id.build not in self.view_names
+                and snapshot_id.build < self.next_build
+            ):
                 result[name] = ViewState(build_unserved_status(name, "starting", ()), state.table)
                 if name not in self.view_names.values():
                     del result[name]
