@@ -51,7 +51,8 @@ _USERS: dict[str, dict[str, object]] = {
     "filtered": {"password": GATEWAY_PASSWORD, "row_filters": {FREIGHT_VIEW_NAME: _ROW_FILTER}},
 }
 _SHORT_SUBSCRIPTION_SECONDS, _LONG_SUBSCRIPTION_SECONDS = 7, 45
-_BACKFILL_PROGRESS_PATTERN = re.compile(r"[1-9][0-9,]* rows read")
+# A table of one chunk has no rows read until its end. The message names a wait for a chunk after 10 s.
+_BACKFILL_PROGRESS_PATTERN = re.compile(r"[1-9][0-9,]* rows read|read a scan's chunk")
 _TARGET_ROLES = {"third-of-workers": "worker", "all-minio": "minio"}
 _FAILED_CATCH_UP_TIMEOUT_SECONDS = 10
 _MAX_RESTART_COUNT = 10
@@ -342,7 +343,7 @@ class _ClusterDeployment(LocalDeployment):
             run.monitor_deployment(0.1)
 
     def _wait_for_backfill(self) -> None:
-        """Wait until a gateway reports that the backfill has read rows."""
+        """Wait until a gateway reports that the backfill is reading rows."""
         deadline = time.monotonic() + self._scenario.catch_up_timeout_seconds
         while time.monotonic() < deadline:
             views = read_view_states(self.gateway_urls[0])
