@@ -59,3 +59,11 @@ A step in which all 30 tables change still costs each range about 2.5 ms for eac
 58%. More workers do not divide this cost, and each adds two pieces for each view to the gateway's. Only one compiled loop for each stage, from slots to encoded bytes, would gain a large factor.
 
 The gateway's writer has a similar cost for each view and version. Decoding and applying pieces is 37% of it, pickling for the readers 16%, and decoding the coordinator's report 20%. Garbage collection, 8% in all, is part of those.
+
+## Other checks of groups
+
+| Check, once each | Result |
+|---|---|
+| Seven layered views under updates: a fact table against its rollup | Equal in 200 of 200 reads |
+| Egress in the eight scenarios of `benchmarks/access_paths.py --mode auto`, against 6cd452d | From 0.2% less to 1.7% more (`selective`, 10.00 against 9.83 MB). The same paths, and all exact |
+| `benchmarks/periods.py 30000000` without its shortcut | 14 to 15 s, against 0.017 s |
