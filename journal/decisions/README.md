@@ -74,9 +74,11 @@ Each has the problem, the options, their figures and the choice.
 
 ## mysql
 
+- [MySQL: the backlog and the lag through a whole pipeline](mysql/backlog-and-lag.md)
 - [MySQL: layouts that hold from a known position, and repair for the rest](mysql/binlog-connector.md)
 - [MySQL: the servers' own collation weights](mysql/collation-weights.md)
-- [MySQL: what a change costs](mysql/decoding-cost.md)
+- [MySQL: what a change costs](mysql/decoding-cost.md) *(superseded in part)*
+- [MySQL: pre-filters in scans and checksums](mysql/prefilters.md)
 - [MySQL: types and collations](mysql/types-and-collations.md) *(superseded in part)*
 
 ## operations

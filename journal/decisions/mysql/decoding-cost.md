@@ -1,5 +1,7 @@
 # MySQL: what a change costs
 
+> Superseded in part by [the backlog and the lag](backlog-and-lag.md).
+
 ## Problem
 
 The Python binlog library decodes about 40,000 rows a CPU-second, and the target is a backlog at 300,000 changes/s. A transaction of one row has five events, so even the
