@@ -137,10 +137,11 @@ Each has the problem, the options, their figures and the choice.
 - [Prototypes for cheaper serving](serving/serving-prototypes.md)
 - [The serving store](serving/serving-store.md) *(superseded in part)*
 - [Sharded serving](serving/sharded-serving.md) *(superseded in part)*
-- [Stalls after a start, and overload](serving/stalls-and-overload.md)
+- [Stalls after a start, and overload](serving/stalls-and-overload.md) *(superseded in part)*
 - [SUBSCRIBE, and the change data feed](serving/subscriptions.md)
 - [The first groups of very many](serving/top-groups.md)
 - [Planning on the typed tree](serving/typed-plan.md)
+- [The writer's load: results, merges, checkpoints and memory](serving/writer-load.md)
 
 ## storage
 
@@ -159,7 +160,7 @@ Each has the problem, the options, their figures and the choice.
 - [What the correctness fixes cost](testing/cost-of-correctness-fixes.md)
 - [The fault matrix after the correctness fixes](testing/fault-matrix.md)
 - [Figures of earlier releases](testing/figures-of-earlier-releases.md)
-- [The whole brief at full size](testing/full-size-run.md)
+- [The whole brief at full size](testing/full-size-run.md) *(superseded in part)*
 - [Client histories under faults, after the fail-closed fixes](testing/history-after-the-fail-closed-fixes.md)
 - [The history checker](testing/history-checker.md) *(superseded in part)*
 - [The load generator](testing/load-generator.md)

@@ -1,5 +1,7 @@
 # Stalls after a start, and overload
 
+> Superseded in part by [the writer's load](writer-load.md).
+
 ## Problem
 
 With 40M orders and 300 analysts, p99 was 5.1 s for queries and 6.1 s for lag, while 23 of 32 cores were idle. At five times its capacity, a gateway

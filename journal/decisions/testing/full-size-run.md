@@ -1,5 +1,7 @@
 # The whole brief at full size
 
+> Superseded in part by [the writer's load](../serving/writer-load.md).
+
 ## Question
 
 [The first run](where-the-time-goes.md) at full size mostly waited, and collapsed under its analysts. Reader processes, maintained results, overlapping backfill steps and the registration of batches through
