@@ -75,6 +75,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A chain of left joins served a row twice](engine/left-join-duplicate-row.md)
 - [One update of a rate tested all pairs of its key](engine/limited-join-repeats-key-matches.md)
 - [The lower level of an aggregate overflowed for rows that the join hides](engine/lower-aggregate-overflow.md)
+- [A median was interpolated with itself, and a quantile ignored `DESC`](engine/quantile-rank-and-direction.md)
 - [Many new references to one key made a step quadratic](engine/repeated-key-probes-were-quadratic.md)
 - [`round(x, 2)` of a `DOUBLE` was wrong near a half](engine/round-of-a-double.md)
 - [LIMIT-13: three kinds of work have no memory bound (partly fixed)](engine/unbounded-memory.md) *(superseded in part)*

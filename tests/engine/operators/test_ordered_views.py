@@ -125,6 +125,28 @@ def test_quantiles_from_the_index_have_the_digits_of_duckdb(sql_type):
     assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
 
 
+@pytest.mark.parametrize(
+    ("sql_type", "value"), [("FLOAT", "inf"), ("DOUBLE", "5e-324"), ("DECIMAL(18,2)", "1234567890123456.77")]
+)
+def test_median_of_an_odd_count_is_not_interpolated(sql_type, value):
+    """Interpolation between two copies of `value` gives another value."""
+    rows = f"SELECT range, range < 3, '{value}' FROM range(24)"
+    tables = LiteralTables(t=(f"id BIGINT; k BOOLEAN; v {sql_type}", 100, rows))
+    sql = "SELECT k, median(v) AS m FROM db.t GROUP BY k"
+    assert count_view_rows(tables.load_view(sql)) == tables.compute_expected_rows(sql)
+
+
+def test_quantiles_in_descending_order():
+    """DuckDB reverses only `quantile_disc` and `quantile_cont`, by a single sort key, and in no window."""
+    tables = LiteralTables(t=("id BIGINT; v INTEGER", 100, "SELECT range, range % 37 FROM range(100)"))
+    sql = """SELECT id < 4 AS k, quantile_disc(v, 0.3 ORDER BY v DESC) AS a, quantile_disc(v, 0.3) AS b,
+        quantile_cont(DISTINCT v, [0, 0.3] ORDER BY v DESC) AS c, quantile(v, 0.3 ORDER BY v DESC) AS d,
+        quantile_cont(v, 0.3 ORDER BY id DESC) FILTER (id > 1) AS e, median(v ORDER BY v DESC) AS f,
+        quantile_disc(v, 0.3 ORDER BY v DESC, id) AS g, quantile_disc(count(*), 0.3 ORDER BY 1 DESC) OVER () h
+        FROM db.t GROUP BY k"""
+    assert count_view_rows(tables.load_view(sql)) == tables.compute_expected_rows(sql)
+
+
 @pytest.mark.parametrize("condition", ["u.seen::DATE <= t.seen", "u.seen::TIME <= t.seen::TIME"])
 @pytest.mark.parametrize("query", ["SELECT max(u.seen) {}", "SELECT u.seen {} ORDER BY u.seen DESC LIMIT 1"])
 def test_latest_row_under_a_comparison_of_casts(query, condition):

@@ -149,7 +149,9 @@ class QuantileOperator(GroupSummaryOperator):
             sql = self._calls[index]
             if name == "quantile_cont":
                 sql = f"quantile_cont({self._argument_names[0]}, '{weight!r}'::DOUBLE)"
-            slots, group_ids = self._rows.read_slots(pairs[selected].ravel()), np.repeat(selected, 2)
+            width = 2 if weight else 1  # Interpolation between two copies of a value can change it.
+            slots = self._rows.read_slots(pairs[selected, :width].ravel())
+            group_ids = np.repeat(selected, width)
             first_rows, values = self._evaluate_calls([(sql, self._results[index])], slots, group_ids)
             groups.append(group_ids[first_rows.to_numpy()])
             arrays.append(values)

@@ -71,13 +71,17 @@ class CallTemplate:
 
 @dataclass(frozen=True)
 class AggregateCall:
-    """A call with bound operands. Its `arguments` are NULL where `condition`, its `FILTER`, is not true."""
+    """A call with bound operands. Its `arguments` are NULL where `condition`, its `FILTER`, is not true.
+
+    If a quantile `is_reversed`, its fraction counts from the greatest value.
+    """
 
     name: str
     arguments: Sequence[Bound]
     order: Sequence[tuple[Bound, str]]
     condition: Bound | None
     is_distinct: bool
+    is_reversed: bool = False
 
     @property
     def operands(self) -> list[Bound]:
@@ -121,7 +125,10 @@ def bind_call(state: QueryState, node: Node, bind_value: Callable[[Node], Bound]
             for item in arguments or [state.bind_template("true")]
         ]
         order = [(guard_value(state, condition, key), direction) for key, direction in order]
-    return AggregateCall(name, arguments, order, condition, node["distinct"])
+    # DuckDB reads only the direction of a single sort key, and ignores it for `quantile` and in a window.
+    is_reversible = not is_window and node["function_name"].lower() in ("quantile_cont", "quantile_disc")
+    is_reversed = is_reversible and [item["type"] for item in orders] == ["DESCENDING"]
+    return AggregateCall(name, arguments, order, condition, node["distinct"], is_reversed)
 
 
 def build_ordered_call(state: QueryState, call: AggregateCall) -> CallTemplate:
@@ -159,6 +166,7 @@ def build_ordered_call(state: QueryState, call: AggregateCall) -> CallTemplate:
             order.append((state.bind_template("$1", argument), "ASC NULLS LAST"))
     order = [] if name in _QUANTILES else [item for item in order if item[0].value.variables]
     keys = ", ".join(f"${number} {item}" for number, (_, item) in enumerate(order, len(arguments) + 1))
+    keys = "$1 DESC" if call.is_reversed else keys
     operands = [*arguments, *(key for key, _ in order)]
     sql = f"{name}({'DISTINCT ' * call.is_distinct}{format_parameters(len(arguments))}"
     sql += f" ORDER BY {keys})" if keys else ")"
@@ -170,7 +178,7 @@ def build_ordered_call(state: QueryState, call: AggregateCall) -> CallTemplate:
 
 def find_quantile(call: AggregateCall, template: CallTemplate) -> tuple[str, str] | None:
     """Return the function and the fraction if `call` is one quantile of a column with a fixed width."""
-    if call.name not in ("median", "quantile_cont", "quantile_disc") or call.is_distinct:
+    if call.name not in ("median", "quantile_cont", "quantile_disc") or call.is_distinct or call.is_reversed:
         return None
     value, *others = (operand.value for operand in template.operands)
     if not value.variables or get_carried_type(value.type) in ("VARCHAR", "BLOB"):
