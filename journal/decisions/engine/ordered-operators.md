@@ -100,3 +100,35 @@ The whole dataflow, in us a change, in three alternating rounds on a loaded mach
 
 Both sizes became cheaper, so the growth is still 1.4 to 1.7 times for `lag` and 1.9 to 2.0 for `running-total`. For each view row written it is 1.24 to 1.45, and 1.31 to 1.42. Much of the rest is the
 workload: at 1M rows, a step's updates fall mostly on the last 100,000 rows, so many share a result and a page.
+
+## Searches from known ranks, and edits in place
+
+A profile of `running-total` at 10M rows (1M in brackets) had, in seconds for 600,000 changes: hash probes 1.09 (0.46), index searches 1.04 (0.23), record reads 0.93 (0.54),
+index updates 0.73 (0.25), and hash index merges only 0.14 (0.04). So the growth was cache misses, and not merges. Each change below is shown by its own kernel's time at 10M rows,
+in one profile on a loaded machine.
+
+| Change | Before | After |
+|---|---|---|
+| A page is edited in place from its first change, at ranks from the concurrent search. An update then touches one or two cache lines, and not 3 kB. The search costs about 0.1 more | 0.73 | 0.20 |
+| A window keeps each input slot's output slot, and deletes by slot. It probed twice for each row that it rewrote | 1.09 | 0.27 |
+| A search for an entry of known rank scans its neighbors: 70 ns a key against 180 | 1.04 | 0.86, with the update's search |
+| `median` and `percentile_disc` read groups of over 8 rows by rank, instead of over 1,000, since all such groups share two queries. In us a change of `large-median`, at different loads | 12.2 | 8.1 |
+
+Wrong guess: a scan to the bounds of a group of 10 rows took 250 ns, and a search 180. The scan's misses come one after another, and those of 32 searches overlap. So only blocks are scanned, and a
+frame with a constant offset reads the row at that offset before it searches for its group.
+
+At 10M rows `lag` went from 9.8 us (profiled) to between 5.4 and 6.3, and `running-total` from 13.7 to between 6.8 and 8.7. The manual has all operators. The ratio of `running-total` fell only from
+2.0 to between 1.57 and 1.80, because the workload alone writes 1.44 times as many view rows. Uniform updates remove most of that, and gave these ratios in one run each:
+
+| `running-total` | `rank` | `moving-sum` | `lag` | `median` | `large-median` | `string-agg` |
+|---|---|---|---|---|---|---|
+| 1.36 | 1.26 | 1.24 | 1.30 | 1.31 | 1.34 | 1.15 |
+
+Not tried: a byte for each entry with the length of the prefix that it shares with its predecessor. Bounds of blocks and small groups would then need no entry at all.
+
+### Measuring the lag
+
+- Nine pipelines of 10M rows at once on an otherwise idle machine, each with its own PostgreSQL on one disk, had a p99 of 3 to 12 s, and the writers fell behind too. All of a batch had about the same figure,
+  and `stddev`, whose load began after the others had ended, had 0.84 s. The disk is the likely cause, but was not measured. Nine of 1M rows had 0.34 to 0.95 s. The manual's runs were one at a time, with files in memory.
+- Running all views in turn on one table of 1M rows deletes so many that only 30,000 to 43,000 changes a second find a row, which understates the ratio. Three fresh pipelines at once lacked
+  cores, so their versions were larger, which overstates it. Their p99 reached 2.03 s. The manual gives both ratios.
