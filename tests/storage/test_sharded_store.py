@@ -1,11 +1,14 @@
 import threading
+from unittest.mock import Mock
 
+import msgspec
 import pytest
 
 from crossfeed.config.loader import load_config
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError
 from crossfeed.storage.pipeline_storage import open_storage
+from crossfeed.storage.record_copies import RecordCopier, list_record_copies
 from crossfeed.storage.sharded_store import ShardedObjectStore
 from tests.waiting import wait_until
 
@@ -19,7 +22,12 @@ extra_buckets = [{}]
 """
 
 
-HEDGED_NAMES = ["views/builds/1/1-7-0", "captures/erp/4/log/7-1", "history/0-1-2-abcd"]
+HEDGED_NAMES = [
+    "views/builds/1/1-7-0",
+    "captures/erp/4/log/7-1",
+    "history/0-1-2-abcd",
+    "records/captures/erp/4/1-7",
+]
 
 
 class FaultyBucket(LocalObjectStore):
@@ -141,3 +149,31 @@ def test_consecutive_writers_use_every_bucket_equally(tmp_path):
     for index in range(32):
         store.put(store.choose_balanced_name(f"views/layer-{index}", index), b"rows")
     assert [len(bucket.list_names("views")) for bucket in buckets] == [2] * 16
+
+
+def test_capture_copies_its_record_without_any_other_bucket():
+    buckets = [Mock(**{"list_names.return_value": []}) for _ in range(10)]
+    store = ShardedObjectStore(buckets)
+    copier = RecordCopier(store, "captures/erp/4")
+    for _ in range(100):
+        copier.write_copy(1, msgspec.defstruct("Record", [])())
+    assert sum(bool(bucket.method_calls) for bucket in buckets) == 2
+    assert buckets[store.get_bucket_index("captures/erp/4/log/7-1")].put.call_count == 100
+
+
+def test_copies_of_all_captures_are_listed_and_readable(buckets):
+    store = ShardedObjectStore(buckets)
+    for shard in range(8):
+        RecordCopier(store, f"captures/erp/{shard}").write_copy(1, msgspec.defstruct("Record", [])())
+    copies = list_record_copies(store, "captures/")
+    assert len([store.get(copy.name) for [copy] in copies.values()]) == 8
+
+
+def test_probe_spares_the_other_buckets_while_one_is_waited_for():
+    buckets = [
+        Mock(**{"has_failed_recently.return_value": False, "get_wait_seconds.return_value": seconds})
+        for seconds in (0, 2, 0)
+    ]
+    buckets[1].probe_writes.return_value = False
+    assert not ShardedObjectStore(buckets).probe_writes()
+    assert [bucket.probe_writes.call_count for bucket in buckets] == [0, 1, 0]

@@ -16,8 +16,8 @@ from crossfeed.model.errors import TransientError
 from crossfeed.storage.encoding import encode_header
 from crossfeed.storage.object_store import ObjectStore
 
-_DIRECTORY = "records"
-_NAME_PATTERN = re.compile(rf"{_DIRECTORY}/(.+)/(\d+)-(\d+)")
+RECORD_COPY_DIRECTORY = "records"
+_NAME_PATTERN = re.compile(rf"{RECORD_COPY_DIRECTORY}/(.+)/(\d+)-(\d+)")
 _KEPT_COPY_COUNT, _WRITES_PER_DELETION = 2, 64
 _numbers = itertools.count(1)
 
@@ -37,7 +37,9 @@ class RecordCopier:
         self._write_count = 0
 
     def write_copy(self, writer: int, record: msgspec.Struct) -> None:
-        self._objects.put(f"{_DIRECTORY}/{self._key}/{writer}-{next(_numbers)}", encode_header(record))
+        self._objects.put(
+            f"{RECORD_COPY_DIRECTORY}/{self._key}/{writer}-{next(_numbers)}", encode_header(record)
+        )
         if self._write_count % _WRITES_PER_DELETION == 1:
             with suppress(TransientError):
                 copies = list_record_copies(self._objects, self._key)[self._key]
@@ -48,7 +50,7 @@ class RecordCopier:
 def list_record_copies(objects: ObjectStore, key_prefix: str) -> dict[str, list[RecordCopy]]:
     """Return the copies of each key in ascending order. `key_prefix` is a key, or a directory of keys."""
     copies = defaultdict(list)
-    names = objects.list_names(f"{_DIRECTORY}/{key_prefix.rstrip('/')}")
+    names = objects.list_names(f"{RECORD_COPY_DIRECTORY}/{key_prefix.rstrip('/')}")
     for match in filter(None, map(_NAME_PATTERN.fullmatch, names)):
         copies[match[1]].append(RecordCopy(int(match[2]), int(match[3]), match[0]))
     return defaultdict(list, {key: sorted(items) for key, items in copies.items()})

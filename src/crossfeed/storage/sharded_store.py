@@ -16,11 +16,18 @@ from typing import TypeVar
 from crossfeed.model.concurrency import map_concurrently
 from crossfeed.storage.history import COPY_DIRECTORY
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
+from crossfeed.storage.record_copies import RECORD_COPY_DIRECTORY
 from crossfeed.storage.records import CAPTURE_RECORD_PREFIX, VIEW_RECORD_PREFIX
 
 ResultT = TypeVar("ResultT")
 
-_HEDGED_PREFIXES = (CAPTURE_RECORD_PREFIX, VIEW_RECORD_PREFIX, f"{COPY_DIRECTORY}/")
+_RECORD_COPY_PREFIX = f"{RECORD_COPY_DIRECTORY}/"
+_HEDGED_PREFIXES = (
+    CAPTURE_RECORD_PREFIX,
+    VIEW_RECORD_PREFIX,
+    f"{COPY_DIRECTORY}/",
+    _RECORD_COPY_PREFIX + CAPTURE_RECORD_PREFIX,
+)
 """No such name is ever written with other contents, so its two buckets cannot disagree."""
 _MAX_HEDGED_SIZE = 2 << 20
 _MIN_HEDGE_DELAY = 0.1
@@ -109,7 +116,11 @@ class ShardedObjectStore(ObjectStore):
             store.unblock_endpoints()
 
     def probe_writes(self, size: int = 1) -> bool:
-        return all(map_concurrently(lambda store: store.probe_writes(size), self._stores))
+        """If some stores seem to fail, only those are probed, since every capture may do this at once."""
+        suspects = [
+            store for store in self._stores if store.has_failed_recently() or store.get_wait_seconds()
+        ]
+        return all(map_concurrently(lambda store: store.probe_writes(size), suspects or self._stores))
 
     def _list_stores(self, name: str) -> list[ObjectStore]:
         """Return the store of `name`, and then the one for hedged requests if it has one."""
@@ -126,7 +137,7 @@ def _hash_name(name: str) -> int:
 
 
 def _hash_capture_name(name: str) -> int | None:
-    parts = name.split("/")
+    parts = (name := name.removeprefix(_RECORD_COPY_PREFIX)).split("/")
     if not name.startswith(CAPTURE_RECORD_PREFIX) or len(parts) < 3 or not parts[2].isdecimal():
         return None
     return zlib.crc32(parts[1].encode()) + int(parts[2])
