@@ -1,6 +1,7 @@
 """Which edits of a source's section affect the stored builds."""
 
 import time
+from unittest.mock import Mock
 
 import pyarrow as pa
 import pytest
@@ -10,6 +11,7 @@ from crossfeed.catalog.digests import find_reconfigured_mirrors
 from crossfeed.catalog.reconciliation import plan_build
 from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.config.pipeline import Config
+from crossfeed.sources.postgres.source import PostgresSource
 from crossfeed.storage.records import ShardId
 from tests.cli.support import execute_sql, write_config
 from tests.system.rebuild.support import ObservedPipeline
@@ -73,3 +75,22 @@ def test_catalogs_of_a_process_share_the_query_budget():
     for _ in range(11):
         SourceCatalog(config, "pipeline").create_source(ShardId("east", 0)).context.rate_limiter.acquire()
     assert time.monotonic() - started_at >= 0.5
+
+
+def test_views_share_the_check_of_the_columns_that_they_have_in_common(create_database, monkeypatch):
+    views = {
+        "narrow": "SELECT id FROM east.orders",
+        "wide": SQL,
+        "upper": "SELECT sum(amount) AS x FROM wide",
+    }
+    config = Config(
+        storage={"url": "data"},
+        sources={"east": {"type": "postgres", "urls": [create_database(), create_database()]}},
+        views={name: {"sql": sql} for name, sql in views.items()},
+    )
+    monkeypatch.setattr(PostgresSource, "check_prerequisites", check := Mock())
+    sources, call_counts = SourceCatalog(config, "pipeline"), []
+    for name in views:
+        sources.check_prerequisites([plan_build(config, name, 1, sources)])
+        call_counts.append(check.call_count)
+    assert call_counts == [2, 4, 4]

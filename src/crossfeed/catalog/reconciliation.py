@@ -118,7 +118,7 @@ class _Reconciliation:
         self._plan_missing_builds()
         # A new plan has the current schemas, which must not be mixed with older ones in one log.
         for shard_id in sorted({*blocked_shards, *merge_tables(self._added.values())}):
-            if shard_id in merge_tables(self._definitions):
+            if any(item.get_captured_mirrors(shard_id) for item in self._definitions):
                 source = self._sources.create_source(shard_id)
                 self._definitions = freeze_altered_builds(
                     self._definitions, source, shard_id in blocked_shards, self._loaded_mirrors

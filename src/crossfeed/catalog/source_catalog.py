@@ -14,7 +14,7 @@ from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.model.names import match_name
 from crossfeed.model.plan import Mirror
 from crossfeed.model.predicates import unite_predicates
-from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
+from crossfeed.model.schema import Column, TableDescription, TableProfile, TableSchema
 from crossfeed.model.types import covers_source_type
 from crossfeed.sources.base import Source
 from crossfeed.sources.identity import check_shard_identities
@@ -79,6 +79,7 @@ class SourceCatalog:
         self._pipeline_id = pipeline_id
         self._descriptions: dict[tuple[str, tuple[str, ...]], TableDescription] = {}
         self._profiles: dict[TableSchema, list[TableProfile]] = {}
+        self._checked_columns: set[tuple[ShardId, str, Column | None]] = set()
         self._table_errors: dict[tuple[str, tuple[str, ...]], TransientError] = {}
         self._source_errors: dict[str, TransientError | None] = {}
 
@@ -116,12 +117,18 @@ class SourceCatalog:
         return self._descriptions[key]
 
     def check_prerequisites(self, definitions: Iterable[ViewDefinition]) -> None:
+        """Skips a shard if all of its columns have passed for earlier `definitions`."""
         tables = merge_tables(definitions)
-        list(
-            map_in_threads(
-                lambda key: self.create_source(key).check_prerequisites(tables[key]), tables, _THREAD_COUNT
-            )
-        )
+
+        def check_shard(shard_id: ShardId) -> None:
+            columns = {
+                (shard_id, table.name, item) for table in tables[shard_id] for item in (None, *table.columns)
+            }
+            if not columns <= self._checked_columns:
+                self.create_source(shard_id).check_prerequisites(tables[shard_id])
+                self._checked_columns.update(columns)
+
+        list(map_in_threads(check_shard, tables, _THREAD_COUNT))
 
     def estimate_table(self, mirror: Mirror, name_parts: Sequence[str]) -> AccessEstimate:
         """Return the row count of a mirror's table, and the profile that holds for all of its shards."""
