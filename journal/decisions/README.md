@@ -155,7 +155,7 @@ Each has the problem, the options, their figures and the choice.
 ## testing
 
 - [Twenty layered views on 1,000 machines](testing/1000-machines.md)
-- [Audit of the promises](testing/audit.md)
+- [Audit of the promises](testing/audit.md) *(superseded in part)*
 - [Baseline](testing/baseline.md)
 - [What the correctness fixes cost](testing/cost-of-correctness-fixes.md)
 - [The fault matrix after the correctness fixes](testing/fault-matrix.md)
@@ -166,6 +166,7 @@ Each has the problem, the options, their figures and the choice.
 - [The load generator](testing/load-generator.md)
 - [The test bed for many machines](testing/many-machine-test-bed.md)
 - [The oracle](testing/oracle.md)
+- [The promises, and the histories that check them](testing/promises-and-histories.md)
 - [One scenario runner](testing/scenario-runner.md)
 - [Faults on separate machines](testing/separate-machines.md) *(superseded in part)*
 - [Levels and order of the tests](testing/test-levels.md)

@@ -1,5 +1,7 @@
 # Audit of the promises
 
+> Superseded in part by [the promises and their histories](promises-and-histories.md).
+
 ## Problem
 
 The tests came with the code, so they share its assumptions, and no run had the whole target scenario at once. A

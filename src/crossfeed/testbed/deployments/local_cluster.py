@@ -201,6 +201,7 @@ class _ClusterDeployment(LocalDeployment):
             _USERS if scenario.has_subscribers or scenario.defines_views else {},
         )
         self._subscribers: list[Subscriber] = []
+        self._definer: ViewDefiner | None = None
         self._hosts_with_bad_disk: list[Server] = []
         self._has_recovered = True
         self.gateway_urls = [node.url for node in self._cluster.nodes["gateway"]]
@@ -248,7 +249,10 @@ class _ClusterDeployment(LocalDeployment):
                 ),
             ]
         tasks: list[Task] = [subscriber.run_subscriptions for subscriber in self._subscribers]
-        return tasks + [ViewDefiner(urls, history).run_statements] * self._scenario.defines_views
+        if self._scenario.defines_views:
+            self._definer = ViewDefiner(urls, history)
+            tasks.append(self._definer.run_statements)
+        return tasks
 
     def inject_faults(self, run: Run) -> None:
         if self._has_recovered:
@@ -332,13 +336,13 @@ class _ClusterDeployment(LocalDeployment):
                 proxy.set_bandwidth(row_count if is_throttled else 0)
 
     def _wait_for_clients(self, run: Run) -> None:
-        """Wait until subscribers are current, and a defined view was read. The checker reports a timeout."""
+        """Wait until subscribers are current, and the definer has finished. The checker reports a timeout."""
         reads = sorted(run.history.reads, key=lambda read: read.invoked_at)
         versions = {row.view_name: row.version for read in reads for row in read.rows}
         deadline = time.monotonic() + run.catch_up_timeout_seconds
         while time.monotonic() < deadline and (
             not all(subscriber.has_reached_version(versions) for subscriber in self._subscribers)
-            or (self._scenario.defines_views and not run.history.definition_reads)
+            or (self._definer and not self._definer.request_finish())
         ):
             run.monitor_deployment(0.1)
 

@@ -36,6 +36,15 @@ class ViewDefiner:
         self._urls = urls
         self._next_urls = itertools.cycle(urls)
         self._history = history
+        self._is_finishing = self._has_finished = False
+
+    def request_finish(self) -> bool:
+        """Start no statement once a view has been read, and return whether the last one has ended.
+
+        A drop fails any transaction that then changes its dialect, as those of the final samples do.
+        """
+        self._is_finishing = True
+        return self._has_finished
 
     def run_statements(self, stop_event: threading.Event) -> None:
         for name, sql in itertools.cycle(DEFINED_VIEWS.items()):
@@ -52,7 +61,8 @@ class ViewDefiner:
                         return
                 for index in range(len(self._urls)):
                     self._read_view(record, index)
-                if stop_event.wait(_RETRY_DELAY_SECONDS):
+                self._has_finished = self._is_finishing and bool(self._history.definition_reads)
+                if self._has_finished or stop_event.wait(_RETRY_DELAY_SECONDS):
                     return
 
     def _execute_statement(self, record: Definition, stop_event: threading.Event) -> bool:
