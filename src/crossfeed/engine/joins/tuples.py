@@ -22,6 +22,7 @@ Tuples = list[Indexes]
 _Batch = TypeVar("_Batch")
 _NO_ROW_ID = pa.scalar(0, pa.int64())
 BATCH_ROW_COUNT = 250_000
+_MIN_FAN_OUT_SIZE = 50_000
 
 
 def take_tuples(tuples: Tuples, selection: Indexes | Mask | slice) -> Tuples:
@@ -166,9 +167,14 @@ class TupleReader:
             index.create_index()
 
     def cache_columns(self, tuples: Tuples) -> None:
-        """Keep the columns that are read for the arrays of `tuples`, while those exist in this step."""
+        """Keep the columns that are read for the arrays of `tuples`, while those exist in this step.
+
+        Few stages join a fan-out, so its tuples do not read the columns of all stages in advance.
+        """
+        changed_count = max(len(self.relations[0].added), len(self.relations[0].deleted))
+        is_fan_out = len(tuples[0]) > _MIN_FAN_OUT_SIZE + 2 * changed_count
         for relation, slots in zip(self.relations, tuples, strict=False):
-            relation.column_cache.add_slots(slots)
+            relation.column_cache.add_slots(slots, reads_shared_names=not is_fan_out)
 
     def select_tuples(self, tuples: Tuples, is_selected: Mask) -> Tuples:
         """Like `take_tuples`, but the result takes its columns from those that are cached for `tuples`."""

@@ -26,6 +26,7 @@ class _Entry(NamedTuple):
     parent: Indexes | None = None
     indexes: Indexes = NO_SLOTS
     parts: tuple[Indexes, ...] = ()
+    reads_shared_names: bool = True
 
 
 class ColumnCache:
@@ -39,9 +40,13 @@ class ColumnCache:
         self.shared_names: set[str] = set()
         self._entries: dict[int, _Entry] = {}
 
-    def add_slots(self, slots: Indexes, columns: dict[str, pa.Array] | None = None) -> None:
+    def add_slots(
+        self, slots: Indexes, columns: dict[str, pa.Array] | None = None, reads_shared_names: bool = True
+    ) -> None:
         if id(slots) not in self._entries:
-            self._entries[id(slots)] = _Entry(self._watch_slots(slots), dict(columns or {}), {})
+            self._entries[id(slots)] = _Entry(
+                self._watch_slots(slots), dict(columns or {}), {}, reads_shared_names=reads_shared_names
+            )
 
     def select_slots(self, slots: Indexes, indexes: Indexes) -> Indexes:
         selected = slots.take(indexes)
@@ -84,7 +89,8 @@ class ColumnCache:
                 columns.update(zip(names, IndexedTable.read_columns(table, names, slots), strict=True))
         else:
             if not decoders.keys() >= {*names}:  # A further column costs far less than a further pass.
-                unread = sorted(self.shared_names.union(names).difference(columns, decoders))
+                shared_names = self.shared_names if entry.reads_shared_names else set()
+                unread = sorted(shared_names.union(names).difference(columns, decoders))
                 # The decoders get a copy, since `slots` itself would keep its entry for ever.
                 decoders.update(zip(unread, table.read_records(unread, slots.copy()), strict=True))
             columns.update({name: decoders.pop(name)() for name in dict.fromkeys(names)})
