@@ -28,5 +28,8 @@ needs no comparison in dbt. Seeds are saved queries of `VALUES`, so they need no
 so the tests give it an environment of its own. Installing 1.12 downloads its parser from GitHub, so the extra stays below it.
 
 `python -m benchmarks.team dbt` has 50 models in six layers on 1M orders. On 4 cores that the source and dbt shared, at a load average of 60 to 110, the first
-build took 97 s, against a target of 60. Unchanged builds took 9.5 and 10.2 s. Each layer takes 10 to 22 s, however many rows its inputs have: a new view
-is filled from the mirrors of 1M orders, and not from the stored rows of the view that it reads. Filling it from those would remove four of the six passes.
+build took 97 s, against a target of 60. Unchanged builds took 9.5 and 10.2 s. On an idle machine they took 39 s, and 5.7 and 6.0 s.
+
+**Wrong guess: that fills were the cause,** because each layer took 10 to 22 s however many rows its inputs had. A profile showed 26 s of planning in the coordinator's one thread, and 11 s in each worker.
+To translate a view from PostgreSQL's dialect, the planner bound each view below it, once for every view in between. Their columns are now cached by their SQL, and checked against the source tables' descriptions.
+That took 40% off the planning, and the [first build](../../../docs/benchmarks.md#subscriptions-and-dbt) to 31 to 35 s. Of the rest, opening a DuckDB database for each binding is 22%, and parsing and printing SQL 25%. Neither has been tried.

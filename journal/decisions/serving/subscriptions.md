@@ -13,7 +13,7 @@ and `weight`, exact at each version, resumable after a restart and on another ga
 | **Each subset as a `TableVersion`, read by an ordinary `SELECT *`** | Chosen. It is 20 lines, and row filters and query nodes come with it |
 
 A merge of segments puts a row in both subsets. Grouping in SQL would take 1.0 and 1.00, or two spellings of a `citext`, for equal,
-and so hide an update. Rows are grouped by their wire bytes instead: in Arrow up to 16 MiB, and beyond that by DuckDB, which spills.
+and so hide an update. Rows are grouped by their wire bytes instead: in memory up to 16 MiB, and beyond that by hash partitions in a file.
 
 **A trap.** Each subset depends on a node's layout of segments, and only their difference does not. If one replica answers for the removed
 rows and another for the added ones, the moved rows do not cancel, and the sum is wrong. This was found by reading, before any test. So the two requests prefer one replica, each reply
@@ -43,6 +43,22 @@ earlier build, whose objects go with the build.
 | Commit to subscriber, p99, on 100,000 rows with 10 commits a second | 0.51 and 0.78 s for one subscriber. 1.9 and 2.4 s for 100, when each encoded its own messages |
 | The same, with a small delta's messages shared in each reader | 0.73 and 0.74 s for one. 0.90 and 1.6 s for 100, with the two readers at 36% of a core each. The load differed between the runs, so the gain is not exact |
 | With two replicas of two shards, 500,000 rows | First rows at 780,000 to 930,000 a second, a fan-out at 190,000 to 230,000, and a p99 of 1.8 s for 100 subscribers. No delta needed a load |
+
+## On an idle machine
+
+Most of those misses were the load. Idle, the same code had a p99 of 0.41 s for 100 subscribers, and took the fan-out at 470,000 to 580,000 rows/s, or
+300,000 to 440,000 with query nodes. Summing the weights was half of the reader's time. [Benchmarks](../../../docs/benchmarks.md#subscriptions-and-dbt) has the result of both changes.
+
+| Change | Gain by itself, on the loaded machine |
+|---|---|
+| The hash kernel instead of Arrow's `group_by`, up to 16 MiB | From about 1,300 to 55 ns of CPU a row |
+| Hash partitions instead of DuckDB, beyond that | None at 667,000 rows (350 ns), and from 440 to 320 ns at 6M. The checksummed file and the copies remain. It stays as the one method for both sizes |
+| Find a fan-out's rows, however many of the dimension's slots have changed | The readers' CPU for the whole benchmark fell from 7.2 to 4.0 s, with smaller buffers for partitioning |
+
+**Wrong guess: that the method of summing was the cause.** The profile showed comparisons of equal rows, where a fan-out should have none. `compute_delta` gave up above a quarter of
+the slots, which suits an aggregate, so 2M rows were encoded and 1.3M canceled. The rows that it finds are now a bitmap, since their sorted addresses grew with the fan-out.
+
+The first partitioning used a hash that depends on whether a batch has NULLs, so equal rows went to different partitions. The existing test found it. Encoding `COPY`'s text is now 40% of the time.
 
 ## The export's change data feed
 
