@@ -100,6 +100,22 @@ def test_drop_of_cluster_keeps_other_pipelines_keys_and_objects(tmp_path, create
         assert bucket.list_names("shared") == ["shared/other/object"]
 
 
+def test_drop_empties_every_bucket(tmp_path, create_database):
+    """A bucket writes its own barriers, whose names may belong to another one."""
+    with MinioServer(tmp_path / "minio") as minio:
+        storage = (
+            f'[storage]\nurl = "{minio.url}/first"\nextra_buckets = [{{ url = "{minio.url}/second" }}]\n'
+            f'[storage.options]\nendpoint = "{minio.endpoint}"\nregion = "us-east-1"\n'
+            'access_key_id = "testbed"\nsecret_access_key = "testbed-secret"'
+        )
+        views = {"east_orders": VIEWS["east_orders"]}
+        config_path = write_config(tmp_path, {"east": create_database()}, views, storage)
+        objects = open_storage(load_config(config_path)).objects
+        assert all(objects.probe_writes() for _ in range(20))
+        assert run_command("drop", config_path, "--yes").returncode == 0
+        assert S3ObjectStore(minio.url, minio.options).list_names("") == []
+
+
 @pytest.mark.parametrize("has_metadata", [True, False])
 @pytest.mark.parametrize("previous_shard", [1, 0])
 def test_abandoned_source_releases_its_reachable_shards(

@@ -47,7 +47,7 @@ from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_id_file import delete_id_files, read_id_files
 from crossfeed.storage.pipeline_storage import (
     PipelineStorage,
-    open_buckets,
+    open_each_bucket,
     open_existing_storage,
     open_pipeline_objects,
 )
@@ -340,8 +340,10 @@ def _clear_capture_record(storage: PipelineStorage, shard_id: ShardId) -> None:
 
 def _delete_objects(config: Config, pipeline_id: str) -> None:
     if not config.storage.is_local:
-        objects = open_buckets(config.storage, pipeline_id)
-        objects.delete(objects.list_names(""))
+        # Each bucket has barriers of its own. All must answer before the marker is deleted.
+        buckets = open_each_bucket(config.storage, pipeline_id)
+        for bucket, names in [(item, item.list_names("")) for item in buckets]:
+            bucket.delete(names)
     elif (object_directory := Path(config.storage.url) / pipeline_id).exists():
         shutil.rmtree(object_directory)
 

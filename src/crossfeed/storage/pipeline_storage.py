@@ -136,12 +136,16 @@ def open_pipeline_objects(config: StorageConfig, pipeline_id: str) -> ObjectStor
 
 
 def open_buckets(config: StorageConfig, pipeline_id: str) -> ObjectStore:
+    stores = open_each_bucket(config, pipeline_id)
+    return ShardedObjectStore(stores) if config.extra_buckets else stores[0]
+
+
+def open_each_bucket(config: StorageConfig, pipeline_id: str) -> list[S3ObjectStore]:
     buckets = [(config.url, config.options), *((item.url, item.options) for item in config.extra_buckets)]
-    stores = [
+    return [
         S3ObjectStore(f"{url.rstrip('/')}/{pipeline_id}", config.options | options)
         for url, options in buckets
     ]
-    return ShardedObjectStore(stores) if config.extra_buckets else stores[0]
 
 
 def _list_extra_bucket_urls(config: Config) -> list[str]:
