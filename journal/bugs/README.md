@@ -221,6 +221,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A column that only a partition generates was NULL in views](postgres/generated-partition-column.md)
 - [ROW-18: a grandchild joins a tree without a layout](postgres/grandchild-without-layout.md)
 - [LIMIT-12: harmless PostgreSQL DDL causes a comparison](postgres/harmless-ddl.md)
+- [A nondeterministic collation had DuckDB's weights, not the server's](postgres/icu-versions.md)
 - [A late log's delay counted twice for a partitioned table](postgres/idle-log-is-no-pause.md)
 - [PostgreSQL leads that were ruled out](postgres/leads-postgres.md)
 - [Each locked former child held the shard for 5 seconds](postgres/locked-former-children.md)

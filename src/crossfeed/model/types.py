@@ -60,6 +60,7 @@ class SourceType(msgspec.Struct, frozen=True, omit_defaults=True):
         length: The `n` of a `char(n)`.
         is_padded: Whether each value of a `char` has its own padding, as in a `UNION` of several lengths
             or a `bpchar` without a length.
+        icu_version: The actual version of a PostgreSQL collation, such as `153.120`.
     """
 
     kind: Literal["citext", "enum", "char", "numeric", "collated", "other"]
@@ -69,6 +70,7 @@ class SourceType(msgspec.Struct, frozen=True, omit_defaults=True):
     is_turkic: bool = False
     length: int = 0
     is_padded: bool = False
+    icu_version: str = ""
 
 
 def covers_source_type(planned: SourceType | None, actual: SourceType | None) -> bool:

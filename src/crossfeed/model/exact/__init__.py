@@ -31,6 +31,7 @@ EXACT_FUNCTIONS = {
     "utf8mb4_0900_as_ci_sort_key": ("collations", "build_0900_as_keys", [_TEXT], _TEXT),
     "utf8mb4_uca1400_nopad_ai_ci_sort_key": ("collations", "build_uca1400_ai_keys", [_TEXT], _TEXT),
     "utf8mb4_uca1400_nopad_as_ci_sort_key": ("collations", "build_uca1400_as_keys", [_TEXT], _TEXT),
+    "find_icu_difference": ("icu_versions", "find_icu_differences", [_TEXT, _TEXT], _TEXT),
     "json_member": ("json_values", "extract_members", [_TEXT, _TEXT], _TEXT),
     "json_element": ("json_values", "extract_elements", [_TEXT, _INTEGER], _TEXT),
 }

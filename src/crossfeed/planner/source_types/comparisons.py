@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.exact import EXACT_FUNCTIONS
+from crossfeed.model.exact.icu_versions import DUCKDB_COLLATION_VERSION
 from crossfeed.model.types import SourceType, quote_literal
 from crossfeed.planner.source_types.numerics import NUMERIC, convert_numerics, convert_to_text
 from crossfeed.planner.source_types.padding import PADDED_CHAR, add_padding, resolve_char_type, strip_padding
@@ -142,6 +143,7 @@ def _build_key(builder: TermBuilder, term: Term, source_type: SourceType, is_ord
             raise build_refusal(
                 f"a comparison in the nondeterministic collation {source_type.name!r}", COLLATION_HINT
             )
+        value = _format_icu_check(value, source_type.icu_version, match[1], is_ordered)
         key = f"icu_sort_key({value}, 'und-u-ks-level{match[1]}')"
     elif source_type.kind == "enum" and is_ordered:
         # A label that is added later fails the cast, until the view has been planned again.
@@ -154,3 +156,15 @@ def _build_key(builder: TermBuilder, term: Term, source_type: SourceType, is_ord
     else:
         return term
     return builder.build_term(f"list_transform($1, lambda element: {key})" if is_list else key, term)
+
+
+def _format_icu_check(value: str, version: str, level: str, is_ordered: bool) -> str:
+    """Return SQL for `value` that fails if the server's ICU and DuckDB's collate it differently."""
+    if version in ("", DUCKDB_COLLATION_VERSION):
+        return value
+    comparison = quote_literal(f"{version} {level} {'order' if is_ordered else 'equality'}")
+    prefix = quote_literal(
+        f'without COLLATE "C", no view has the weights of collation version {version} for '
+    )
+    message = f"{prefix} || find_icu_difference({value}, {comparison})"
+    return f"CASE WHEN CAST({message} AS BOOLEAN) IS NULL THEN {value} END"

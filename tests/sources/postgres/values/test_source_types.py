@@ -2,9 +2,13 @@
 
 from contextlib import closing
 
+import duckdb
+import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from crossfeed.model.errors import ConfigError
+from crossfeed.model.exact.icu_versions import DUCKDB_COLLATION_VERSION
 from crossfeed.model.private_database import open_private_database
 from crossfeed.planner.binder import Binder
 from crossfeed.planner.references import parse_views
@@ -210,3 +214,87 @@ def test_comparison_that_would_differ_is_refused(database, column_type, expressi
     load_pairs(database, column_type, [])
     with pytest.raises(ConfigError, match=message):
         bind_expression(database, expression)
+
+
+def evaluate_with_icu_version(database, level, version, expression, first, second):
+    """Return the view's value of `expression` if the server reported `version`, and the server's value."""
+    locale = f"und-u-ks-level{level}"
+    database.execute(f"CREATE COLLATION loose (provider = icu, locale = '{locale}', deterministic = false)")
+    database.execute("CREATE TABLE pairs (id int PRIMARY KEY, a text COLLATE loose, b text COLLATE loose)")
+    database.connection.execute("INSERT INTO pairs VALUES (1, %s, %s)", [first, second])
+    description = database.source.describe_table(["pairs"])
+    columns = tuple(
+        replace(item, source_type=replace(item.source_type, icu_version=version))
+        if item.source_type and version
+        else item
+        for item in description.schema.columns
+    )
+    description = replace(description, schema=replace(description.schema, columns=columns))
+    with closing(Sandbox()) as sandbox, open_private_database() as connection:
+        queries = parse_views("v", {"v": f"SELECT {expression} FROM erp.pairs"}, sandbox)
+        value = Binder(queries, lambda *_: description, sandbox).bind_view("v").outputs[0][1]
+        sql = value.format_sql(lambda variable: variable.name)
+        actual = connection.execute(f"SELECT {sql} FROM (VALUES (?, ?)) t(a, b)", [first, second]).fetchall()
+    return actual, database.execute(f"SELECT {expression} FROM pairs").fetchall()
+
+
+@pytest.mark.parametrize(
+    ("level", "version", "expression", "first", "second"),
+    [
+        (1, "153.120", "a = b", "O'Brien", "O\u2019Brien"),
+        (1, "153.14", "a IN (b, 'x')", "O'Brien", "O\u2019Brien"),
+        (2, "153.121", "a = b", "\ua7d2", "\ua7d3"),
+        (2, "153.128", "a = b", "\ua7d2", "\ua7d3"),
+        (2, "153.120", "a < b", "\u957f", "\u9577\u5927"),
+        (2, "153.144", "a = b", "\u957f", "x"),
+    ],
+)
+def test_text_that_another_icu_collates_differently_fails(
+    database, level, version, expression, first, second
+):
+    with pytest.raises(duckdb.ConversionException, match=f"collation version {version}"):
+        evaluate_with_icu_version(database, level, version, expression, first, second)
+
+
+@pytest.mark.parametrize(
+    ("level", "version", "expression", "first", "second"),
+    [
+        (1, None, "a = b", "Été", "ete"),
+        (1, DUCKDB_COLLATION_VERSION, "a < b", "\u957f", "\ua7d3"),
+        (2, "153.120", "a = b", "O'Brien", "O\u2019Brien"),
+        (2, "153.120", "a = b", "\u957f \U0001fae9 A", "\u957f \U0001fae9 a"),
+        (2, "153.72", "a < b", "Straße 12 (Ж)", "strasse 3, ж"),
+        (2, "153.144", "a = b", "ÉTÉ", "été"),
+        (2, "153.120", "a = b", "x", None),
+    ],
+)
+def test_text_that_another_icu_collates_alike_is_compared(
+    database, level, version, expression, first, second
+):
+    actual, expected = evaluate_with_icu_version(database, level, version, expression, first, second)
+    assert actual == expected
+
+
+@pytest.mark.parametrize("level", [1, 2])
+def test_accepted_characters_have_the_order_of_the_server(database, level):
+    """With the default server, this shows that DuckDB still has `DUCKDB_COLLATION_VERSION`."""
+    locale = f"und-u-ks-level{level}"
+    database.execute(f"CREATE COLLATION loose (provider = icu, locale = '{locale}', deterministic = false)")
+    database.execute("CREATE TABLE texts (id int PRIMARY KEY, a text COLLATE loose)")
+    version = next(c.source_type.icu_version for c in database.describe("texts").columns if c.name == "a")
+    rows = database.execute(
+        "SELECT a, dense_rank() OVER (ORDER BY a COLLATE loose) FROM generate_series(1, 131071) i, "
+        "concat('a', chr(i), 'b') a WHERE i NOT BETWEEN 55296 AND 57343"
+    ).fetchall()
+    with open_private_database() as connection:
+        connection.register("texts", pa.table(list(zip(*rows, strict=True)), ["a", "rank"]))
+        [(row_count, difference_count)] = connection.sql(
+            f"""
+            SELECT count(*), countif(actual <> expected) FROM (
+                SELECT dense_rank() OVER (ORDER BY icu_sort_key(a, '{locale}')) AS actual,
+                    dense_rank() OVER (ORDER BY rank) AS expected
+                FROM texts WHERE '{version}' = '{DUCKDB_COLLATION_VERSION}'
+                    OR find_icu_difference(a, '{version} {level} order') IS NULL)
+            """
+        ).fetchall()
+    assert row_count > 100_000 and difference_count == 0

@@ -83,6 +83,8 @@ WITH RECURSIVE roots AS (
                     c ->> 'collicurules')
                 FROM pg_collation, to_jsonb(pg_collation) AS c
                 WHERE oid = attcollation AND NOT collisdeterministic), ''),
+            'icu_version', coalesce((SELECT pg_collation_actual_version(oid) FROM pg_collation
+                WHERE oid = attcollation AND NOT collisdeterministic), ''),
             'default_oid', (SELECT oid::int8 FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum)
         ) ORDER BY attnum), '{}') FROM attributes a WHERE attrelid = roots.oid),
         'relations', (SELECT json_agg(json_build_object(
@@ -155,7 +157,7 @@ class CatalogColumn(msgspec.Struct, frozen=True):
     """A row of `pg_attribute`. `xmin` wrote the row, and `xmax` has tried to replace it.
 
     `declared_type` is the column's type in the configuration, or empty. `collation` is the ICU locale and
-    the rules of a nondeterministic collation, or empty.
+    the rules of a nondeterministic collation, or empty. `icu_version` is that collation's actual version.
     """
 
     number: int
@@ -169,6 +171,7 @@ class CatalogColumn(msgspec.Struct, frozen=True):
     default_oid: int | None
     declared_type: str
     collation: str = ""
+    icu_version: str = ""
 
 
 class CatalogIndex(msgspec.Struct, frozen=True):
@@ -395,7 +398,7 @@ class Catalog(msgspec.Struct, frozen=True):
             column.type_oid, column.type_modifier, column_type, self.types, citext
         )
         if column.collation and (source_type is None or source_type.kind == "char"):
-            source_type = SourceType("collated", column.collation)
+            source_type = SourceType("collated", column.collation, icu_version=column.icu_version)
         return Column(name, column_type.sql_type, source_type)
 
 
