@@ -187,6 +187,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A string literal was rounded to the scale of a `DECIMAL` beside it](planner/literals-beside-a-decimal.md)
 - [A search of a map compared a `citext` by its bytes](planner/map-search-ignores-source-type.md)
 - [A subquery could not name an outer table that is called like its own column](planner/outer-table-named-like-inner-column.md)
+- [An error in a partition key was hidden if the key was only a condition](planner/partition-key-as-a-condition.md)
 - [A comparison of plain text beside a nested enum or citext was refused](planner/plain-field-beside-a-source-type.md)
 - [Range joins multiplied if their date came from a dimension](planner/range-join-through-dimension.md)
 - [Solving a difference from the clock dropped its failures](planner/solved-clock-differences.md)

@@ -179,6 +179,31 @@ def test_error_blocks_only_a_view_that_needs_its_cell(sql, cell, is_blocking, pa
     assert run_version(build_inputs(plan)) == expected and cluster.errors == NO_ERRORS
 
 
+@pytest.mark.parametrize("kind", ["JOIN", "LEFT JOIN"])
+@pytest.mark.parametrize("worker_counts", [(1, 4), (4, 1)])
+def test_error_in_a_partition_key_beside_a_primary_key_blocks_with_any_worker_count(kind, worker_counts):
+    """The join of `r` has keys from two inputs, and only the one that is not its primary key places it."""
+
+    def write_rows(mirrors, is_error):
+        for mirror in mirrors:
+            rows = pa.table({column.name: range(20) for column in mirror.table.value_columns})
+            changes = Changes.from_rows(rows).conform_to(mirror.table)
+            changes = set_errors(changes, "ref", is_error) if mirror == rates else changes
+            cluster.apply({(mirror.name, 0): changes})
+
+    tables = [*TABLES[:2], msgspec.structs.replace(TABLES[2], estimated_row_count=10**8)]
+    joins = f"{kind} db.shipments s ON s.ref = o.id {kind} db.rates r ON r.id = s.x AND r.ref = o.id"
+    plan = plan_sql(f"SELECT o.id, r.y FROM db.orders o {joins}", tables)
+    [rates] = (mirror for mirror in plan.mirrors if mirror.table.name == "rates")
+    cluster = RestartableCluster(plan, worker_counts[0], Random(0))
+    write_rows(plan.mirrors, np.arange(20) == 1)
+    assert cluster.errors.blocking.count
+    cluster.restart_workers(worker_counts[1])
+    write_rows([rates], np.zeros(20, np.bool_))
+    assert cluster.errors == NO_ERRORS
+    assert sorted(list_tuples(cluster.read_view(), ["id", "y"])) == [(key, key) for key in range(20)]
+
+
 def test_column_that_opts_in_to_null_is_listed_and_blocks_nothing():
     schema = msgspec.structs.replace(TABLES[0].schema, null_on_error=("x",))
     plan = plan_sql("SELECT id, x FROM db.orders", [msgspec.structs.replace(TABLES[0], schema=schema)])

@@ -156,7 +156,9 @@ def join_pipelines(
     key_count, pairs = len(pairs), [*pairs, *pruning_pairs]
     probe_pairs = _choose_probe_pairs(left, right, pairs)
     left_keys = [pair.left for pair in pairs]
-    if must_repartition or probe_pairs is None or (pruning_pairs and len(probe_pairs) < len(pairs)):
+    # A pair that places rows cannot be a condition: an error in it matches rows of other partitions.
+    required_pairs = range(len(pairs)) if pruning_pairs else partition_indexes or ()
+    if must_repartition or probe_pairs is None or not set(probe_pairs).issuperset(required_pairs):
         new_indexes = partition_indexes if must_repartition else None
         left, left_keys = _finish_stage(left, left_keys, new_indexes, can_replicate=False)
         probe_pairs = list(range(len(pairs)))
