@@ -7,7 +7,7 @@ import time
 import pyarrow as pa
 import pytest
 
-from crossfeed.cluster.capture.backfill import store_differences
+from crossfeed.cluster.capture.backfill import store_differences, store_remaining_chunks
 from crossfeed.cluster.capture.counters import CaptureTotals
 from crossfeed.cluster.capture.lookups import LookupService
 from crossfeed.cluster.capture.session import CaptureSession
@@ -16,7 +16,7 @@ from crossfeed.cluster.transport.messages import LookUpRows
 from crossfeed.model.changes import build_deletes
 from crossfeed.model.errors import TableLockedError, TransientError
 from crossfeed.model.positions import Position
-from crossfeed.storage.encoding import compress_table, decompress_table
+from crossfeed.storage.encoding import compress_table, decompress_table, encode_header
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.owned_record import OwnedRecord
@@ -157,3 +157,27 @@ def test_repair_of_a_locked_table_stores_no_object_that_would_prevent_a_retry(or
         migration.execute("BEGIN; LOCK orders")
         with pytest.raises(TableLockedError):
             next(store_differences(orders.source, replica.session, capture.store, backfill, capture.views))
+
+
+def test_resumed_scan_of_a_locked_table_stores_no_chunk_that_a_retry_would_replace(
+    orders, tmp_path, monkeypatch
+):
+    """Only one bucket of a hedged name would get the new contents."""
+
+    def read_chunk(table, descriptor):
+        if descriptor:
+            return read_real_chunk(table, descriptor)
+        with contextlib.suppress(AssertionError):
+            wait_until(lambda: len(capture.store.list_names("scan")) > 1, timeout=1)
+        raise TableLockedError("the first chunk has met a lock")
+
+    capture = Capture(orders, tmp_path)
+    with orders.replicate("orders") as replica:
+        stream, read_real_chunk = Stream("scan").assign_writer(1), replica.session.read_chunk
+        descriptors = [b"", *replica.session.plan_backfill(capture.table, replica.checkpoint)]
+        capture.store.put(stream.get_name(0), encode_header(descriptors))
+        backfill = Backfill(capture.table, (), replica.checkpoint, 0, stream, len(descriptors))
+        monkeypatch.setattr(replica.session, "read_chunk", read_chunk)
+        with pytest.raises(TableLockedError):
+            next(store_remaining_chunks(replica.session, capture.store, backfill, thread_count=2))
+    assert capture.store.list_names("scan") == [stream.get_name(0)]

@@ -81,6 +81,10 @@ def store_remaining_chunks(
         return StoredObject(stream.prefix, len(descriptors), chunk.rows.num_rows, chunk.high_offset)
 
     indexes = range(backfill.stored_chunk_count, len(descriptors))
+    if backfill.chunk_count is not None:
+        # The session retries a locked table if nothing was yielded, and no name may be written twice.
+        yield from map(store_chunk, indexes[:1])
+        indexes = indexes[1:]
     yield from map_in_threads(store_chunk, indexes, thread_count, lookahead=4 * thread_count)
 
 
