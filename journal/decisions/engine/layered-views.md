@@ -5,7 +5,7 @@
 On an idle machine, 200 layered views fell 16 to 26 s behind, and 20 views of 10M orders had a p99 lag of 3.4 s. Their workers used 72 µs for a change, against 6.9 µs in a backlog.
 [The fixed cost of a step](fixed-cost-of-a-step.md) was blamed for both. Profiles showed three other causes:
 
-- **The 200 views were limited by their cost for a change,** about 35 µs. Each keeps a tenth of its driving table, but joined all rows, compared them, and only then filtered.
+- **The 200 views cost about 35 µs for a change.** Each keeps a tenth of its driving table, but joined all rows, compared them, and only then filtered.
 - **The 20 views' p99 is a fan-out.** Every 4 s the test bed changes the tier of 30% of the orders. That is 750,000 joined rows a second for each aggregate by tier, beside 40,000 changes.
 - **A view on a wide view kept all of its joins.** `SELECT tier, sum(amount) FROM freight` joined the rates, and so was even aggregated in two levels, by carrier.
 
@@ -42,6 +42,9 @@ whenever a view joins the group. Stages with different filters keep one unfilter
 The removal also saves 8 of 55 operators and a ninth of the stored rows. It needs a key that is unique across shards, so it does nothing for a sharded dimension. The table's mirror stays: without it, positions, `verify` and the test bed's oracle would each need a rule
 for a table that the SQL names and the plan lacks. A computed key keeps its join, since an existing test expects its failure to stop the view.
 
+**A fan-out reads only the columns that it needs.** In the running pipeline, each range's share was one batch, and so took the cached path, which reads the columns of all stages in advance. That was 19% of a worker. The table above has several batches, and
+missed it. For 720,000 orders and 2,000 changes, a step fell from 1,068 (827 to 1,391) to 699 (604 to 985).
+
 **A reader groups a layer's pieces by relation once.** Each view had scanned the pieces of all views. That was 7% of the gateway's writer with 3 ranges, grows with the ranges, and is no longer in its profile.
 
 ## Tried and dropped
@@ -52,6 +55,14 @@ for a table that the SQL names and the plan lacks. A computed key keeps its join
 | Caching the columns of the driving rows that a change to a later input finds | None: 522 (481 to 573) |
 
 `argmin` for `min`, `count_nonzero` for `any` and a few skipped casts were kept, and were not measured by themselves.
+
+## The pipeline
+
+[The manual](../../../docs/scaling.md#many-views) has the runs on an idle machine. The p99 of the 20 views fell from 3.4 s to 1.8 and 1.9 s, but old and new did not alternate, and the old run had lost a quarter of its time to the hypervisor.
+The 200 views keep up on 4 workers, with a p99 of 3.7 s. On a busy machine the same run gave 4.4 s, and the 20 views, before the last change above, 2.4 s.
+
+**A wrong guess: that saturated workers made the 200 views fall behind.** On 12 workers they still do, as fast as before and on the same 9.4 cores. Workers start the next step at once, so they always look busy. The likely cause, which no profile has confirmed, is the gateway.
+It decodes every piece of every commit, however far behind it is, and 12 ranges write about 5,000 pieces in each. Nothing slows the commits for it. Untried: pacing a group's versions by the pieces that its busiest reader must decode, or merging the ranges' small pieces of a relation.
 
 ## What stands in the way
 
