@@ -12,5 +12,6 @@ while the condition is true only within a partition. But an error cell in `r.ref
 | The same worker | An error. After a resize, correcting the cell left that row stored, or deleted one that was not |
 
 Now an equality that places rows is always in the join's key, which takes one more local stage for such a join. Of 900 random views, one had this plan.
+A stored plan of this shape is `stale` until it is rebuilt. On a pipeline with two workers, the earlier plan was `fresh` with 199 of 200 rows.
 
 Blocking at every error in a partition key was rejected. It needs no stage, but a match still depends on the ranges, and so does the second fault.

@@ -24,13 +24,23 @@ _MAX_ID_FACTOR = 1 << 16  # Each nested union multiplied the row ids by its numb
 
 
 def has_outdated_plan(definition: ViewDefinition) -> bool:
-    if definition.planner_version >= PLANNER_VERSION:
-        return False
     plan = definition.plan
-    return (
+    if _has_unprobed_partition_key(plan):  # The planner no longer gives such a plan, so no version is needed.
+        return True
+    return definition.planner_version < PLANNER_VERSION and (
         _may_have_lost_digits(repr(plan))
         or _may_lack_padding(plan)
         or (definition.planner_version < 1 and _has_version_0_fault(plan))
+    )
+
+
+def _has_unprobed_partition_key(plan: Plan) -> bool:
+    """An error in a partition key that only a join's condition tested was missed by the other workers."""
+    keys = {stage.name: stage.partition_by for stage in plan.join_stages if stage.placement == "join"}
+    return any(
+        join.condition and not set(join.right_columns).issuperset(keys.get(name, ()))
+        for stage in plan.join_stages
+        for name, join in zip(stage.inputs[1:], stage.joins, strict=True)
     )
 
 

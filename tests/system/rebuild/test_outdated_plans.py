@@ -4,8 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from crossfeed.catalog.digests import compute_sql_digest
-from crossfeed.catalog.outdated_plans import has_outdated_plan
+from crossfeed.catalog.outdated_plans import PLANNER_VERSION, has_outdated_plan
 from crossfeed.catalog.reconciliation import reconcile_catalog
+from crossfeed.cluster.coordinator.builds.upgrades import describe_outdated_plan
 from crossfeed.config.loader import load_config
 from crossfeed.model.types import SourceType
 from crossfeed.storage.owned_record import OwnedRecord
@@ -130,6 +131,17 @@ def test_plan_with_a_list_of_a_source_type_is_outdated(value, is_outdated):
 def test_plan_that_reads_text_as_json_is_outdated(sql):
     plan = plan_sql(sql, [build_table("db.orders", "id BIGINT; items VARCHAR", 1000)])
     assert has_outdated_plan(ViewDefinition("v", 1, "", (), plan))
+
+
+def test_plan_that_tests_a_partition_key_only_in_a_condition_is_outdated():
+    tables = [build_table(f"db.{name}", "id BIGINT; ref BIGINT; x BIGINT", 10**8) for name in "osr"]
+    sql = "SELECT r.x FROM db.o LEFT JOIN db.s ON s.ref = o.id LEFT JOIN db.r ON r.id = s.x AND r.ref = o.id"
+    plan = plan_sql(f"{sql} AND r.x > s.x", tables)
+    [join] = plan.view.joins
+    view = replace(plan.view, joins=(replace(join, left_columns=("x",), right_columns=("id",)),))
+    definition = ViewDefinition("v", 1, "", (), plan, planner_version=PLANNER_VERSION)
+    assert not describe_outdated_plan(definition)
+    assert describe_outdated_plan(replace(definition, plan=replace(plan, stages=(*plan.stages[:-1], view))))
 
 
 def test_blocking_error_of_an_earlier_release_is_evaluated_again(tmp_path):

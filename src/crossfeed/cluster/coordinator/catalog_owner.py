@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from crossfeed.catalog.damaged_builds import read_damaged_builds, replace_damaged_builds
 from crossfeed.catalog.isolated_builds import exclude_failed_builds
-from crossfeed.catalog.outdated_plans import PLANNER_VERSION
+from crossfeed.catalog.outdated_plans import PLANNER_VERSION, has_outdated_plan
 from crossfeed.catalog.position_scopes import assign_position_scopes
 from crossfeed.catalog.reconciliation import (
     add_stored_views,
@@ -164,6 +164,7 @@ class CatalogOwner:
             not (item := newest.get(name))
             or item.is_frozen
             or item.planner_version < PLANNER_VERSION
+            or has_outdated_plan(item)
             or (item.is_isolated and views.is_published(item.build))
             for name in self._watcher.config.served_views
         )

@@ -25,9 +25,8 @@ _logger = logging.getLogger(__name__)
 
 def describe_outdated_plan(definition: ViewDefinition) -> str | None:
     """Return why the build is `stale` until its successor is published. A frozen one has its own cause."""
-    if definition.planner_version >= PLANNER_VERSION or definition.is_frozen:
-        return None
-    if not (definition.is_outdated or has_outdated_plan(definition)):
+    is_replaced = definition.is_outdated and definition.planner_version < PLANNER_VERSION
+    if definition.is_frozen or not (is_replaced or has_outdated_plan(definition)):
         return None
     outlook = definition.planning_error or "the view is being rebuilt"
     return f"the plan of an earlier release may give wrong rows, and {outlook}"
