@@ -312,9 +312,8 @@ def _parse_set(stream: TokenStream, _: str) -> Command:
     is_authorization = scope == "session" and stream.accept("authorization")
     name = "session_authorization" if is_authorization else _parse_setting_name(stream)
     if name == "timezone" and stream.accept("interval"):
-        offset = stream.take_token().value
-        stream.accept("hour to minute", "hour")
-        return Set("SET", name, f"interval {offset}", is_local)
+        offset, fields = stream.take_token().value, stream.accept("hour to minute", "hour")
+        return Set("SET", name, f"interval {offset} {fields or ''}".rstrip(), is_local)
     stream.accept("=", "to")
     if stream.accept("default", "local"):
         return Set("SET", name, None, is_local)

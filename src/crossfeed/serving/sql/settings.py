@@ -14,6 +14,9 @@ from crossfeed.serving.sql.values.time_zones import MINUTE_OFFSET_PATTERN
 from crossfeed.serving.wire.startup import Login
 
 _MILLISECONDS_PER_UNIT = {"": 1, "ms": 1, "s": 1000, "min": 60_000, "h": 3_600_000, "d": 86_400_000}
+_ZONE_INTERVAL = re.compile(
+    r"interval ([+-]?)(\d\d?)(?::([0-5]\d)(?::00)?|( hours?))?( hour(?: to minute)?)?"
+)
 _TIME_ZONES = {name.lower(): name for name in pytz.all_timezones} | {"z": "UTC"}
 _BOOLEAN_SPELLINGS = {"true": "on", "on": "on", "false": "off", "off": "off"}
 _MAX_SETTING_COUNT = 1000
@@ -101,13 +104,25 @@ def _normalize_timeout(value: str) -> str:
     return f"{milliseconds // _MILLISECONDS_PER_UNIT[unit]}{unit}" if milliseconds else "0"
 
 
+def _parse_interval_minutes(text: str) -> int | None:
+    """Return None unless `text` is an interval of whole minutes, with its optional field list."""
+    if not (match := _ZONE_INTERVAL.fullmatch(text)):
+        return None
+    sign, number, minutes, unit, fields = match.groups()
+    if minutes or unit:
+        total = 60 * int(number) + (0 if fields == " hour" else int(minutes or 0))
+    elif fields or not int(number):  # A bare number has the unit of the last field, by default seconds.
+        total = int(number)
+    else:
+        return None
+    return -total if sign == "-" else total
+
+
 def _normalize_time_zone(value: str) -> str:
     name = value.lower()
-    if match := re.fullmatch(r"interval ([+-]?\d\d?)(:00){0,2}( hours?)?", name):
-        name = match[1]
-    elif match := re.fullmatch(r"interval ([+-]?)(\d\d?):(\d\d)(:00)?", name):
-        offset = f"{int(match[2]):02}:{match[3]}"
-        name = f"<-{offset}>+{offset}" if match[1] == "-" else f"<+{offset}>-{offset}"
+    if (minutes := _parse_interval_minutes(name)) is not None:
+        offset = "{:02}:{:02}".format(*divmod(abs(minutes), 60))
+        name = f"<-{offset}>+{offset}" if minutes < 0 else f"<+{offset}>-{offset}"
     if match := re.fullmatch(r"(gmt|utc|<[+-]\d\d(?::?00)?>)?([+-]?\d\d?)(:00)?", name):
         # As in PostgreSQL, a bare number counts hours east of Greenwich, and the POSIX forms count west.
         name = f"etc/gmt{int(match[2]) * (1 if match[1] or match[3] else -1):+d}"

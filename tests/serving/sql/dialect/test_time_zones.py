@@ -1,5 +1,6 @@
 """Columns and constants follow the same rules of a time zone: PostgreSQL's."""
 
+import psycopg
 import pytest
 
 from tests.serving.gateway import load_view
@@ -73,6 +74,26 @@ def test_offset_with_minutes(reference, gateway, value):
             connection.execute(f"SET TIME ZONE {value}")
         for sql in ("SHOW TimeZone", f"SELECT {outputs} FROM moments WHERE ts > '2027-01-01'"):
             assert (comparison := compare_query(expected, actual, sql)).verdict is Verdict.EQUAL, comparison
+
+
+@pytest.mark.parametrize(
+    "interval",
+    [
+        *("'+05:30' HOUR", "'-0:30' HOUR", "'5' HOUR TO MINUTE", "'-90' HOUR TO MINUTE", "'0'"),
+        *("'5' HOUR", "'-5 hours'", "'5 hours' HOUR TO MINUTE", "'05:00:00' HOUR"),
+    ],
+)
+def test_interval_fields_determine_the_offset(reference, gateway, interval):
+    with reference.connect() as expected, gateway.connect() as actual:
+        for connection in (expected, actual):
+            connection.execute(f"SET TIME ZONE INTERVAL {interval}")
+        comparison = compare_query(expected, actual, "SELECT tz FROM moments WHERE ts > '2900-01-01'")
+    assert comparison.verdict is Verdict.EQUAL, comparison
+
+
+def test_offset_in_seconds_is_refused(gateway):
+    with gateway.connect() as connection, pytest.raises(psycopg.errors.InvalidParameterValue):
+        connection.execute("SET TIME ZONE INTERVAL '5'")
 
 
 @pytest.mark.parametrize("zone", ["UTC", "Asia/Dubai", "<+05:30>-05:30"])
