@@ -55,6 +55,10 @@ A scan's limit is a quarter of `memory_limit` divided by half of `threads`, but 
 A large scan now reserves its estimate in the node's shared state, and waits while the writer's memory and the readers' would pass the limit. One can always run, and a paused reader's does not count.
 The cost is that a full node runs its largest scans one at a time.
 
+At first the waiting scans only polled, which starved them: a reader's next scan reserved the memory within microseconds of its release. Each reader now publishes the time of its oldest waiting request, and later requests wait for it.
+With 8.6M rows, a limit of 400 MB and three sessions that repeat a distinct count on one reader, the same 0.25 s query on another reader took 0.25 s, 7.6 s and over 20 s. In FIFO order it takes 0.34, 0.53 and 0.57 s.
+The price is up to one poll of 50 ms for each handover, and a scan that would fit waits for an older one that does not.
+
 The cause is inferred from that arithmetic. With 80M rows, four readers and a limit of 5.5 GB, 16 clients' large aggregations took the node to 4.75 GB without the wait and to 4.50 GB with it,
 in one run each. So that size did not reproduce the excess. The key index and the readers' caches still have no share of the limit.
 

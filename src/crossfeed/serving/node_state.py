@@ -8,7 +8,8 @@ import math
 import mmap
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from enum import IntEnum
 
 import numpy as np
@@ -38,9 +39,10 @@ class ReaderField(IntEnum):
     UNSPILLABLE_BYTES = 4
     IDLE_STREAM_COUNT = 5
     RESERVED_BYTES = 6  # By large scans.
-    RUNNING_COUNT = 7
-    QUEUE_ENTRY_COUNT = 8
-    QUEUE_UPDATED_AT = 9
+    RESERVATION_REQUESTED_AT = 7  # By its oldest scan that waits for memory, or 0.
+    RUNNING_COUNT = 8
+    QUEUE_ENTRY_COUNT = 9
+    QUEUE_UPDATED_AT = 10
 
 
 class NodeState:
@@ -61,6 +63,7 @@ class NodeState:
         self.own = self.readers[reader_index]
         self._reader_index = reader_index
         self._reservation_lock = threading.Lock()
+        self._request_times: list[float] = []  # Of this reader's scans that wait for memory.
 
     def get_time(self) -> float:
         return time.monotonic() + float(self.values[NodeField.CLOCK_OFFSET])
@@ -76,26 +79,29 @@ class NodeState:
     def count_running_queries(self) -> int:
         return int(sum(self.readers[:, ReaderField.RUNNING_COUNT].tolist()))
 
-    def try_reserve_bytes(self, byte_count: int, max_node_bytes: float) -> bool:
-        """Reserve memory for a large scan, unless the node would then pass `max_node_bytes`.
+    @contextmanager
+    def reserve_bytes(
+        self, byte_count: int, max_node_bytes: float, wait: Callable[[], None]
+    ) -> Iterator[None]:
+        """Reserve memory for a large scan, and call `wait` while the node would pass `max_node_bytes`.
 
-        One scan can always run, besides those of paused readers. Two that ask at once may both be refused.
+        Scans are admitted in FIFO order. Otherwise a reader with a queue of them would reserve the memory
+        again before another has polled. One scan can always run, besides those of paused readers.
         """
         with self._reservation_lock:
-            self.own[ReaderField.RESERVED_BYTES] += byte_count
-            rows = self.readers.copy()
-            reserved = rows[:, ReaderField.RESERVED_BYTES]
-            reader_bytes = np.maximum(rows[:, ReaderField.PRIVATE_BYTES], reserved).sum()
-            is_active = rows[:, ReaderField.HEARTBEAT_AT] > time.monotonic() - _MAX_HEARTBEAT_AGE
-            is_active[self._reader_index] = True
-            fits = self.values[NodeField.WRITER_BYTES] + reader_bytes <= max_node_bytes
-            is_reserved = bool(fits or reserved[is_active].sum() == byte_count)
-            self.own[ReaderField.RESERVED_BYTES] -= 0 if is_reserved else byte_count
-            return is_reserved
-
-    def release_bytes(self, byte_count: int) -> None:
-        with self._reservation_lock:
-            self.own[ReaderField.RESERVED_BYTES] -= byte_count
+            self._request_times.append(requested_at := time.monotonic())
+        try:
+            while not self._try_reserve_bytes(byte_count, max_node_bytes, requested_at):
+                wait()
+        finally:
+            with self._reservation_lock:
+                self._request_times.remove(requested_at)
+                self.own[ReaderField.RESERVATION_REQUESTED_AT] = min(self._request_times, default=0)
+        try:
+            yield
+        finally:
+            with self._reservation_lock:
+                self.own[ReaderField.RESERVED_BYTES] -= byte_count
 
     def write_queue(self, running: list[QueueEntry], waiting: list[QueueEntry]) -> None:
         if entries := (running + waiting)[:MAX_QUEUE_ENTRY_COUNT]:
@@ -111,3 +117,20 @@ class NodeState:
                 count = entry_count if updated_at >= min_update_time else running_count
                 queues.append(self._queues[index, : int(count)].tolist())
         return queues
+
+    def _try_reserve_bytes(self, byte_count: int, max_node_bytes: float, requested_at: float) -> bool:
+        with self._reservation_lock:
+            self.own[ReaderField.RESERVED_BYTES] += byte_count
+            rows = self.readers.copy()
+            reserved = rows[:, ReaderField.RESERVED_BYTES]
+            reader_bytes = np.maximum(rows[:, ReaderField.PRIVATE_BYTES], reserved).sum()
+            is_active = rows[:, ReaderField.HEARTBEAT_AT] > time.monotonic() - _MAX_HEARTBEAT_AGE
+            is_active[self._reader_index] = True
+            request_times = rows[is_active, ReaderField.RESERVATION_REQUESTED_AT]
+            is_oldest = not ((request_times > 0) & (request_times < requested_at)).any()
+            fits = self.values[NodeField.WRITER_BYTES] + reader_bytes <= max_node_bytes
+            if is_oldest and (fits or reserved[is_active].sum() == byte_count):
+                return True
+            self.own[ReaderField.RESERVED_BYTES] -= byte_count
+            self.own[ReaderField.RESERVATION_REQUESTED_AT] = min(self._request_times)
+            return False

@@ -3,6 +3,7 @@
 import math
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from threading import Event
 
 import pyarrow.compute as pc
 import pytest
@@ -134,29 +135,64 @@ def test_only_a_large_aggregation_waits_for_memory(table, monkeypatch):
         assert len(waiting.result()) == 1
 
 
-def test_large_scans_of_all_readers_stay_within_the_memory_limit(table):
-    def check_canceled():
-        raise TimeoutError
+def raise_timeout():
+    raise TimeoutError
 
-    def reserve_memory(index):
+
+@pytest.fixture
+def node():
+    node = NodeState(3)
+    node.values[NodeField.WRITER_BYTES], node.readers[:, ReaderField.HEARTBEAT_AT] = 1200, math.inf
+    return node
+
+
+@pytest.fixture
+def reserve_memory(table, node):
+    """Reserves 200 of the node's 1700 bytes for a scan of the reader at `index`."""
+
+    def reserve_memory(index, check_canceled=raise_timeout):
         context = ScanContext(open_private_database().cursor, 1, 0, 200, 1, states[index], 1700)
         return Scan(context, table.version, (), check_canceled).plan.reserve_memory()
 
-    def is_admitted(index):
-        with suppress(TimeoutError), reserve_memory(index):
-            return True
-        return False
-
-    node = NodeState(3)
     states = [NodeState(3, node.descriptor, index) for index in range(3)]
-    node.values[NodeField.WRITER_BYTES], node.readers[:, ReaderField.HEARTBEAT_AT] = 1200, math.inf
+    return reserve_memory
+
+
+def is_admitted(reservation):
+    with suppress(TimeoutError), reservation:
+        return True
+    return False
+
+
+def test_large_scans_of_all_readers_stay_within_the_memory_limit(node, reserve_memory):
     with reserve_memory(0):
         with reserve_memory(1):
-            assert not is_admitted(2)
-        assert is_admitted(2)
+            assert not is_admitted(reserve_memory(2))
+        assert is_admitted(reserve_memory(2))
         node.readers[1, ReaderField.PRIVATE_BYTES] = 150
-        assert not is_admitted(2)
+        assert not is_admitted(reserve_memory(2))
         node.readers[0, ReaderField.HEARTBEAT_AT] = -math.inf  # The reader is paused.
-        assert is_admitted(2)
+        assert is_admitted(reserve_memory(2))
     node.values[NodeField.WRITER_BYTES], node.readers[0, ReaderField.HEARTBEAT_AT] = 9000, math.inf
-    assert is_admitted(2)
+    assert is_admitted(reserve_memory(2))
+
+
+@pytest.mark.parametrize("waiting_index", [0, 1])
+def test_later_scan_does_not_overtake_one_that_waits_for_memory(node, reserve_memory, waiting_index):
+    def block_polling():
+        is_waiting.set()
+        can_poll.wait()
+
+    node.values[NodeField.WRITER_BYTES], is_waiting, can_poll = 9000, Event(), Event()
+    with ThreadPoolExecutor(1) as executor:
+        try:
+            with reserve_memory(0):
+                assert not is_admitted(reserve_memory(2))  # A canceled request must leave the queue.
+                waiting = executor.submit(is_admitted, reserve_memory(waiting_index, block_polling))
+                is_waiting.wait()
+            assert not is_admitted(reserve_memory(0))
+            node.readers[waiting_index, ReaderField.HEARTBEAT_AT] = -math.inf  # The reader is paused.
+            assert is_admitted(reserve_memory(2))
+        finally:
+            can_poll.set()
+    assert waiting.result() and is_admitted(reserve_memory(0))

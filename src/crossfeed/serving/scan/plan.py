@@ -13,7 +13,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -238,17 +238,20 @@ class ScanPlan:
     @contextmanager
     def reserve_memory(self, estimated_bytes: float = math.inf) -> Iterator[None]:
         """Wait until the scan may use that, or `max_state_bytes`. Long queries hold no admission slot."""
+
+        def wait_for_memory() -> None:
+            time.sleep(POLL_INTERVAL_SECONDS)
+            self.check_canceled()
+
         context = self.context
         byte_count = int(min(estimated_bytes, context.max_state_bytes))
         while not context.large_scan_slots.acquire(timeout=POLL_INTERVAL_SECONDS):
             self.check_canceled()
-        with ExitStack() as stack:
-            stack.callback(context.large_scan_slots.release)
-            while not context.node_state.try_reserve_bytes(byte_count, context.max_node_bytes):
-                time.sleep(POLL_INTERVAL_SECONDS)
-                self.check_canceled()
-            stack.callback(context.node_state.release_bytes, byte_count)
-            yield
+        try:
+            with context.node_state.reserve_bytes(byte_count, context.max_node_bytes, wait_for_memory):
+                yield
+        finally:
+            context.large_scan_slots.release()
 
     def watch_tasks(self, tasks: Iterable[TaskT]) -> Iterator[TaskT]:
         for task in tasks:
