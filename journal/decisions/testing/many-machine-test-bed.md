@@ -124,3 +124,56 @@ standbys' work. The CPU time covers the whole run, with standbys and idle time.
 | 64 | 6,415,000 | 100,000 | 52% | 190,000 |
 
 This misses the goal of 70%. A version waits for its slowest worker, and above 12 workers rows cross the network twice.
+
+## Figures from before reader processes
+
+The manual had these until [the run on 500 machines](1000-machines.md) replaced them.
+
+| Scenario | `throughput` | `serving-shard` | `1000-machines-rehearsal` |
+|---|---|---|---|
+| Machines | 216 | 141 | 220 |
+| Orders, shipments | 40M, 12M | 500M, 90M | 20M, 6M |
+| Changes/s, for | 400,000, 120 s | 50,000, 200 s | 40,000, 90 s |
+| Source shards, workers, query nodes | 129, 24, 16 | 83, 48, 3 | 403, 340, 170 |
+| A version, from its start until its commit | 0.33 s | 0.22 s | 0.91 s |
+| Lag of orders p50, p99; maximum of any source (s) | 1.3, 4.6; 6.2 | 2.3, 5.0; 6.8 | Not measured |
+| Killed | A worker, then the coordinator | A query node | 17 workers |
+| Lag of a tier change of 3M rows | 0.8 s | 2.2 to 2.3 s | Not measured |
+| Cores used by capture, workers, coordinator | 5.4, 4.8, 0.3 | 3.4, 6.7, 0.4 | |
+| Cores used by query nodes, gateways | 1.3, 0.3 | 10.6, 1.4 | |
+| Backfill | 50 s | 350 s | |
+| Read from the sources: backfill, log (GB) | 3.0, 11.1 | 36.0, 2.1 | |
+| Object writes, reads a second | 670, 580 | 440, 880 | |
+| etcd requests a second | 400 | 300 | |
+
+- **`throughput`** gives capture, workers, compactors and coordinators 58 cores. Before the losses, the p99 lag was
+  1.6 to 2.0 s in six periods of 10 s, and 3.1 s in the seventh. The maximum was 6.2 s at the worker's loss, and 5.7 s at
+  the coordinator's. The goals are 2 s and 6 s. With one worker running two ranges, the median stayed above 2 s.
+- **`serving-shard`** has three replicas of 8 cores and 32 GB, and 300 analysts who send 20 queries a second of the fair
+  mix. **That overloads them**: they answered 16 a second, with a median latency of 15 s and a p95 of 54 s, against a
+  goal of 1 s. No query failed, and all 15 sampled answers were right. A replica used up to 30 GB of memory. Its first
+  checkpoint took 20 GB and about two minutes. The killed replica had not completed one, so it began a full load.
+- In **`1000-machines-rehearsal`**, query nodes serve a version 0.27 s after its commit. With batches of 2.5 s, the
+  coordinator's log implies a median lag a little over 3 s, and about 8 s at the loss. The goals are 3 s and 10 s.
+
+### The extrapolated sizing
+
+For 2 billion orders, 600 million shipments, 1 million customers, and 40,000 order and 10,000 shipment changes a second,
+with `version_interval_seconds = 1`. **The last two columns are extrapolated**, in proportion to rows or changes. Prices
+are assumptions: $35 a month for a core with 4 GB, $0.08 a GB-month of disk and $0.023 of objects, $5 a million writes
+and $0.40 a million reads, and $0.09 a GB of egress.
+
+| Part | Measured | Extrapolated | $ a month |
+|---|---|---|---|
+| Workers | 60 B of files a source row and copy. 13 µs a change | 310 GB of files. 48 cores cache half of them, with 20 GB of disk each | 1,760 |
+| Query nodes | 30 GB of memory and 20 GB of disk for 500M rows | 96 cores in three replicas, with 0.5 TB of disk | 3,400 |
+| Gateways, coordinators, capture, compactors, etcd | 7.0 cores used | 8 + 2 + 8 + 4 + 3 cores | 880 |
+| Objects | At most 45 B a source row | 240 GB, with room for compaction | 6 |
+| Object requests | A write per worker and shard in a version, and 11 reads per worker | 55 writes and 530 reads a second | 1,280 |
+| Egress, capture away from the sources | 254 B an order change and 22 B a shipment change. Backfill: 67 B and 13 B a row | 27 TB a month at the peak rate, and 140 GB once | 2,450 |
+| **Total** | | 169 cores | **9,800** |
+
+This layout holds the rows, but **is too small for 300 analysts**: one of its four shards answered 16 of their 20 queries
+a second. Each further replica takes 32 cores. Capture beside the sources lowers egress, because it
+[forwards](../../../docs/reference/sources/postgres.md) only the used columns, compressed. Measured writes are twice those of Amazon S3,
+because MinIO needs a second write to make the first durable.

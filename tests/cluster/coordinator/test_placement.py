@@ -180,3 +180,18 @@ def test_range_count_follows_the_data_within_a_factor_of_two(monkeypatch):
 
     group_lists = [[10], [30_000], [20_000, 20_000], [25_000], [10**6], [20_000]]
     assert asyncio.run(list_range_counts(group_lists)) == [16, 16, 40, 40, 100, 20]
+
+
+def test_first_range_count_follows_the_data_without_the_shrink_delay(monkeypatch):
+    monkeypatch.setattr("crossfeed.cluster.coordinator.nodes.worker_pool._GROW_DELAY", 0.0)
+
+    async def get_range_count():
+        membership = Membership(100, 1, 3600.0)
+        for port in range(100):
+            hello = WorkerHello(Address("127.0.0.1", port), [])
+            membership.handle_message(Mock(closed=asyncio.Event()), hello)
+        membership.range_limit = 20
+        membership.refresh()
+        return membership.range_count
+
+    assert asyncio.run(get_range_count()) == 20
