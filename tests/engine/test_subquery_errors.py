@@ -13,6 +13,7 @@ AMOUNT = "(SELECT o.amount FROM db.o WHERE o.id = CAST(e.text AS INT))"
 EVENTS = "FROM db.e WHERE e.ref = o.id"
 FIRST_EVENT = f"SELECT o.id, (SELECT e.id {EVENTS} {{}}) AS x FROM db.o"
 RANKING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only LIMIT 1 passes errors on")
+GROUP_KEY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an error in a group's key blocks")
 FALLIBLE_LIMIT = "ORDER BY CAST(e.text AS INT), e.id LIMIT 1"
 
 
@@ -39,6 +40,14 @@ def create_tables():
         f"FROM db.o WHERE EXISTS ({EVENTS} AND CAST(text AS INT) = amount)",
         pytest.param(FIRST_EVENT.format(f"{FALLIBLE_LIMIT} OFFSET 1"), marks=RANKING),
         pytest.param(f"FROM db.o WHERE amount IN (SELECT e.id {EVENTS} {FALLIBLE_LIMIT})", marks=RANKING),
+        pytest.param(
+            f"FROM db.o WHERE (amount > 0) IN (SELECT CAST(text AS INT) > 0 AND e.id > 0 {EVENTS})",
+            marks=GROUP_KEY,
+        ),
+        pytest.param(
+            f"FROM db.o WHERE EXISTS ({EVENTS} AND CAST(text AS INT) = amount AND e.id > amount)",
+            marks=GROUP_KEY,
+        ),
     ],
     ids=[
         "then",
@@ -52,6 +61,8 @@ def create_tables():
         "exists",
         "offset-order",
         "in-order",
+        "in-conjunction",
+        "exists-inequality",
     ],
 )
 def test_error_blocks_only_while_it_is_needed(sql):
