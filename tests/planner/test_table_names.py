@@ -1,6 +1,6 @@
 import pytest
 
-from crossfeed.planner.postgres_tables import list_tokens
+from crossfeed.planner.postgres_tables import find_table_names, list_tokens
 from crossfeed.planner.table_names import list_table_names
 from crossfeed.serving.sql.lexer import tokenize_sql
 
@@ -30,5 +30,18 @@ from crossfeed.serving.sql.lexer import tokenize_sql
 @pytest.mark.parametrize("tokenize", [tokenize_sql, list_tokens])
 def test_tables_are_found(tokenize, sql, expected):
     """A star marks a table with an alias."""
-    tables = list_table_names([token.text for token in tokenize(sql)], ignores_case=False)
+    tables = list_table_names([token.text for token in tokenize(sql)], is_duckdb=False)
     assert " ".join(".".join(table.path) + "*" * table.has_alias for table in tables) == expected
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(*) AS rows FROM a, b",
+        "SELECT a.rows FROM a, ROWS FROM (unnest(a.x)), b",
+        "SELECT 1 FROM a qualify, b",
+        "WITH qualify AS (TABLE a) SELECT 1 FROM qualify, b",
+    ],
+)
+def test_unreserved_keyword_of_postgres_hides_no_table(sql):
+    assert [table.path for table in find_table_names(sql)] == [("a",), ("b",)]

@@ -42,6 +42,6 @@ def list_tokens(sql: str) -> list[Token]:
 def find_table_names(sql: str) -> Iterator[TableLocation]:
     """Yield the references to source tables and views, in written order."""
     tokens = list_tokens(sql)
-    for table in list_table_names([token.text for token in tokens], ignores_case=False):
+    for table in list_table_names([token.text for token in tokens], is_duckdb=False):
         path = table.path[1:] if table.path[:-1] == (VIEW_SCHEMA,) else table.path
         yield TableLocation(path, tokens[table.start].start, tokens[table.end - 1].end)

@@ -19,9 +19,11 @@ _CLAUSE_KEYWORDS = {
     *("select", "where", "group", "having", "window", "order", "limit", "offset", "fetch", "for", "union"),
     *("intersect", "except", "qualify", "values", "with"),
 }
-_NON_ALIAS_KEYWORDS = _CLAUSE_KEYWORDS | {
-    *("join", "inner", "left", "right", "full", "cross", "natural", "on", "using", "tablesample", "asof"),
-    *("positional", "semi", "anti", "pivot", "unpivot"),
+_DUCKDB_KEYWORDS = {"qualify", "asof", "positional", "semi", "anti", "pivot", "unpivot"}
+_NON_ALIAS_KEYWORDS = {
+    *_CLAUSE_KEYWORDS,
+    *_DUCKDB_KEYWORDS,
+    *("join", "inner", "left", "right", "full", "cross", "natural", "on", "using", "tablesample"),
 }
 
 
@@ -49,13 +51,14 @@ class _Level:
     next_cte_name: str | None = None
 
 
-def list_table_names(tokens: Sequence[str], ignores_case: bool) -> Iterator[TableName]:
-    """Omit references to common table expressions. With `ignores_case`, those match in any case."""
+def list_table_names(tokens: Sequence[str], is_duckdb: bool) -> Iterator[TableName]:
+    """Omit references to common table expressions. In DuckDB's dialect, those match in any case."""
 
     def get_key(name: str) -> str:
-        return name.lower() if ignores_case else name
+        return name.lower() if is_duckdb else name
 
-    levels, keywords, index = [_Level()], ["", *map(fold_case, tokens), ""], 0
+    words = (word if is_duckdb or word not in _DUCKDB_KEYWORDS else "name" for word in map(fold_case, tokens))
+    levels, keywords, index = [_Level()], ["", *words, ""], 0
     while index < len(tokens):
         level, token, (previous, keyword) = levels[-1], tokens[index], keywords[index : index + 2]
         start, index = index, index + 1
@@ -72,7 +75,8 @@ def list_table_names(tokens: Sequence[str], ignores_case: bool) -> Iterator[Tabl
         elif keyword == "from":
             is_operator = previous == "distinct" and keywords[start - 1] in ("is", "not")
             starts_query = previous in ("", "(") and keywords[max(start - 1, 0)] != "trim"
-            if not is_operator and previous not in ("rows", "as") and (level.clause or starts_query):
+            is_function = previous == "rows" and level.clause == "from"
+            if not (is_operator or is_function or previous == "as") and (level.clause or starts_query):
                 level.clause, level.expects_table = "from", True
         elif keyword in ("join", "table") or (keyword in ("lateral", "only") and expects_table):
             level.expects_table = previous != "as"
