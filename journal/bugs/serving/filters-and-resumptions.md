@@ -10,6 +10,7 @@ Found by reading the code of definitions, subscriptions and row filters, and the
 | `CREATE MATERIALIZED VIEW "" AS ...` ended every reader process of the gateway and the query nodes, again and again, so that nobody could drop it | The file's schema refuses an empty name, but statements bypass it. DuckDB refused the declaration in the readers' update loop | A syntax error, as in PostgreSQL |
 | A filtered user saw a backfill's row count, and the source's bytes in `crossfeed.egress` | Both were hidden only by view | Hidden for a view with a filter |
 | The filter `NOT hidden` on a text column failed with "Could not convert string 'secret' to BOOL", which quotes a hidden row | A filter of one column and no literal was taken for one that cannot fail, and got no `TRY` | Only a column that is the operand of a comparison with literals counts |
+| The filter `amount < '5'` on a plain `numeric` showed a row with 10.4, and so did `amount = 10`. On a `char(3)`, `code <> 'b  '` showed `b` | Both are stored as text, which the filter compared, or rounded to the literal's type. Only `citext` was refused | Denied, unless the `numeric` is cast and the strings have no padding |
 | `crossfeed drop --view` said that it had dropped a view of `CREATE MATERIALIZED VIEW`, which the next start built again | The command knew only the file's views | It loads the view again, as one that is still in the file, and says so |
 
 ## Options that lost

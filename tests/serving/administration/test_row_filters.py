@@ -7,12 +7,21 @@ import pytest
 from msgspec.structs import replace
 
 from crossfeed.config.gateway import UserConfig
+from crossfeed.model.schema import Column
+from crossfeed.model.types import SourceType
 from crossfeed.serving.administration.egress import EgressRow, encode_egress_variable
 from crossfeed.serving.maintained import results
 from crossfeed.serving.sessions.status import select_readable
 from crossfeed.serving.store.view_state import ViewState
 from crossfeed.serving.wire.startup import Authenticator, Login
-from tests.serving.gateway import DUCKDB_OPTIONS, Gateway, build_status, load_view
+from tests.serving.gateway import (
+    DUCKDB_OPTIONS,
+    Gateway,
+    build_status,
+    compute_view_rows,
+    load_view,
+    replace_view,
+)
 from tests.serving.shards import ShardedGateway
 
 pytestmark = [pytest.mark.integration, pytest.mark.slow]
@@ -179,3 +188,37 @@ def test_session_ends_when_its_user_loses_a_right(gateway, rights, is_revoked):
     config = gateway.config.model_copy(update={"users": {"mo": UserConfig(password="x", **rights)}})
     login = Login("mo", frozenset(["sales"]), {}, is_admin=True, row_filters={"sales": "a"})
     assert Authenticator(config).is_revoked(login) == is_revoked
+
+
+def test_filter_never_compares_another_type_as_text(tmp_path):
+    allowed = [
+        *("amount::DECIMAL(38,9) < 5", "amount IS NOT NULL AND code = 'a'", "code <> 'b'"),
+        *("rtrim(padded) <> 'b'", "amount IS NULL OR TRY_CAST(amount AS DOUBLE) < 5"),
+    ]
+    denied = [
+        *("amount < '5'", "amount <> '10.40'", "amount = 10", "(coalesce(amount, '0') < '5')::INTEGER = 1"),
+        *("amount::DOUBLE < 0 OR amount < '5'", "code <> 'b  '", "padded <> 'b'", "name <> 'B'"),
+    ]
+    source_types = {
+        "amount": SourceType("numeric"),
+        "code": SourceType("char", length=3),
+        "padded": SourceType("char", is_padded=True),
+        "name": SourceType("citext"),
+    }
+    columns = [Column(name, "VARCHAR", source_type) for name, source_type in source_types.items()]
+    _, rows = compute_view_rows("FROM (VALUES ('1.5', 'a', 'a ', 'a'), ('10.4', 'b', 'b  ', 'b'))")
+    users = {
+        f"user{index}": UserConfig(password="x", row_filters={"sales": text})
+        for index, text in enumerate(allowed + denied)
+    }
+    actual = {}
+    with Gateway(tmp_path, users=users) as gateway:
+        replace_view(gateway.database, build_status("sales"), columns, 2, [rows])
+        for name, user in users.items():
+            with connect(gateway, name) as connection:
+                try:
+                    result = connection.execute("SELECT amount::text FROM sales").fetchall()
+                except psycopg.errors.InsufficientPrivilege:
+                    result = None
+            actual[user.row_filters["sales"]] = result
+    assert actual == {text: [("1.5",)] for text in allowed} | dict.fromkeys(denied)

@@ -10,7 +10,7 @@ Whatever identifies rows by a snapshot id instead of a version must add `get_row
 
 import dataclasses
 import weakref
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import lru_cache
 
 import duckdb
@@ -32,13 +32,8 @@ from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.view_state import ViewState, ViewStates
 
 _PLAIN_CLASSES = {"BETWEEN", "COLUMN_REF", "COMPARISON", "CONJUNCTION", "CONSTANT"}
-_PLAIN_OPERATORS = {
-    "COMPARE_IN",
-    "COMPARE_NOT_IN",
-    "OPERATOR_IS_NULL",
-    "OPERATOR_IS_NOT_NULL",
-    "OPERATOR_NOT",
-}
+_NULL_TESTS = {"OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL"}
+_PLAIN_OPERATORS = {"COMPARE_IN", "COMPARE_NOT_IN", "OPERATOR_NOT", *_NULL_TESTS}
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -129,8 +124,8 @@ def _bind_filter(database: QueryDatabase, view: StoredView, row_filter: str) -> 
             for item in map(resolve_column, nodes)
             if isinstance(item, InputColumn)
         }
-        if any(column.source_type and column.source_type.kind == "citext" for column in read_columns):
-            raise ValueError("it reads a citext column; add that column's lower() to the view")
+        for column in read_columns:
+            _check_text_comparisons(nodes, column)
         if (value := converter.find_value(part)) is None:
             raise ValueError("it has a subquery, an aggregate or a qualified name")
         expression = _build_expression(ViewBinder(view, "UTC").bind_value(value))
@@ -140,6 +135,32 @@ def _bind_filter(database: QueryDatabase, view: StoredView, row_filter: str) -> 
             _check_literals(database, nodes, *read_columns)
         filters.append(expression)
     return filters
+
+
+def _check_text_comparisons(nodes: list[syntax.Node], column: Column) -> None:
+    """Raise `ValueError` if `column` is stored as text, and comparing that text could admit other rows."""
+    if not (source_type := column.source_type):
+        return
+    if source_type.kind == "citext":
+        raise ValueError("it reads a citext column; add that column's lower() to the view")
+
+    def is_column(node: syntax.Node) -> bool:
+        return fold_case(".".join(node.get("column_names", ()))) == fold_case(column.name)
+
+    def is_read_as_text(is_conversion: Callable[[syntax.Node], bool]) -> bool:
+        def is_safe(node: syntax.Node) -> bool:
+            is_unary = is_conversion(node) or node.get("type") in _NULL_TESTS
+            operands = (child.get("expression", child) for child in syntax.list_children(node))
+            return is_unary and any(map(is_column, operands))
+
+        return any(map(is_column, syntax.walk_tree(nodes[0], is_safe)))
+
+    if source_type.kind == "numeric" and is_read_as_text(lambda node: node.get("class") == "CAST"):
+        raise ValueError("it reads a numeric column that is stored as text; cast that column to a DECIMAL")
+    if source_type.is_padded and is_read_as_text(lambda node: syntax.get_function_name(node) == "rtrim"):
+        raise ValueError("it reads a char column that is stored with padding; apply rtrim() to that column")
+    if source_type.kind == "char" and any(text.endswith(" '") for text in _list_literals(nodes)):
+        raise ValueError("it has a char column and a string with trailing spaces; remove those spaces")
 
 
 def _check_literals(database: QueryDatabase, nodes: list[syntax.Node], column: Column) -> None:
