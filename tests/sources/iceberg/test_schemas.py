@@ -3,6 +3,7 @@
 import datetime
 import json
 import uuid
+from contextlib import suppress
 from decimal import Decimal
 
 import pyarrow as pa
@@ -115,6 +116,28 @@ def test_old_files_have_the_wider_type_and_the_initial_default(warehouse):
         warehouse.commit_files(table, [write_rows(table, build_items([1], 2**40))])
         with pytest.raises(DataError, match="2 rows"):
             replica.catch_up()
+
+
+def add_column_with_nanosecond_default(warehouse, table):
+    metadata = json.loads(table.io.new_input(table.metadata_location).open().read())
+    field = {"id": 4, "name": "seen_at", "type": "timestamp_ns", "required": False}
+    metadata["schemas"][-1]["fields"].append(field | {"initial-default": "2020-01-02T03:04:05.000000006"})
+    with suppress(TypeError):  # The library loads the table again after the commit.
+        warehouse.replace_metadata(table, metadata | {"format-version": 3, "next-row-id": 0})
+
+
+def test_default_that_the_library_rejects_is_an_error_of_its_table(warehouse):
+    table = warehouse.create_table()
+    with warehouse.open_replica() as replica:
+        replica.backfill()
+        add_column_with_nanosecond_default(warehouse, table)
+        assert "timestamp_ns" in replica.session.read_log(0).table_errors["items"]
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="PyIceberg cannot parse this default")
+def test_table_with_a_nanosecond_default_is_described(warehouse):
+    add_column_with_nanosecond_default(warehouse, warehouse.create_table())
+    assert "seen_at" in describe_with_errors(warehouse.source, "items").value_names
 
 
 def test_imported_file_is_read_by_the_name_mapping(warehouse, tmp_path):

@@ -77,3 +77,17 @@ def test_failover_continues_only_if_nothing_captured_is_lost(databases):
         replica.reopen()
         standby.assert_matches(replica)
         assert replica.checkpoint.position.generation == 4
+
+
+def test_failover_after_a_rolling_schema_change_is_a_gap_in_the_first_checkpoint(databases):
+    primary, standby = databases
+    primary.execute("CREATE TABLE rates (unread int, id int PRIMARY KEY)")
+    with primary.open_replica("rates", columns=["id"]) as replica:
+        replica.backfill()
+        wait_for_standby(primary, standby)
+        standby.execute("SET sql_log_bin = 0", "ALTER TABLE rates MODIFY id int FIRST", "SET sql_log_bin = 1")
+        standby.execute("INSERT INTO rates (unread, id) VALUES (1, 2)")
+        replica.source = standby.source
+        replica.reopen()
+        with pytest.raises(LogGapError, match="sql_log_bin"):
+            replica.read_until(lambda: True)

@@ -357,6 +357,29 @@ def test_chunks_cover_each_key_once(database, key, values):
         assert len(chunks) == (1 if "enum" in key else 18)
 
 
+@pytest.mark.parametrize(
+    ("key_type", "values", "is_split"),
+    [
+        ("date", ["2021-02-28", "2021-02-30", "2021-02-31", "2021-03-01", "2021-04-00"], True),
+        ("char(5) COLLATE {nopad}", ["a", "a\t", "a\0", "a b", "", "\t", "é"], False),
+        ("char(5) COLLATE {nopad}", ["a", "ab", "a b", "a!", "", " a"], True),
+    ],
+)
+def test_chunks_cover_keys_that_compare_irregularly(database, key_type, values, is_split):
+    key_type = key_type.format(nopad="utf8mb4_nopad_bin" if database.is_mariadb else "utf8mb4_0900_bin")
+    database.execute(
+        "SET sql_mode = 'ALLOW_INVALID_DATES'",
+        f"CREATE TABLE items (id {key_type}, part int, PRIMARY KEY (id, part))",
+    )
+    for part, value in enumerate(sorted(3 * values)):
+        database.query("INSERT INTO items VALUES (%s, %s)", [value, part])
+    with database.open_replica("items", chunk_row_count=2) as replica:
+        chunks = []
+        replica.backfill(after_chunk=lambda: chunks.append(None))
+        assert sorted(row["part"] for row in replica.rows["items"].values()) == list(range(3 * len(values)))
+        assert len(chunks) > 1 or not is_split
+
+
 def test_cascade_that_is_added_later_stops_its_table(database, replica):
     if database.server.version == "9":
         pytest.skip("it logs cascades")

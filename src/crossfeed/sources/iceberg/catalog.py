@@ -114,6 +114,13 @@ class Catalog:
 
     def load_table(self, name: str) -> CatalogTable:
         """Return the current version. It is the previous result if the table has not changed."""
+        try:
+            return self._fetch_table(name)
+        except TypeError as error:  # The library raises it for a column's default that it cannot parse.
+            label = f"{self.context.label}: table {name!r}"
+            raise DataError(f"{label} has metadata that PyIceberg cannot load: {error}") from None
+
+    def _fetch_table(self, name: str) -> CatalogTable:
         with self.translate_errors():
             client, previous = self._client, self._tables.get(name)
             if isinstance(client, RestCatalog):  # Its reply can renew the credentials for the files.

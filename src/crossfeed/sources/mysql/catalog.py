@@ -1,7 +1,7 @@
 """The definition of a table, and whether the binary log has all of its changes."""
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 
 import msgspec
@@ -52,6 +52,12 @@ class TableLayout(msgspec.Struct, frozen=True):
         assert isinstance(column_type, ColumnType)
         return column_type
 
+    def has_columns(self, columns: Mapping[str, ColumnType | str]) -> bool:
+        """Return whether `columns` has the same names in the same order, and the same readable types."""
+        return list(self.columns) == list(columns) and all(
+            isinstance(item, str) or item == columns[name] for name, item in self.columns.items()
+        )
+
 
 def list_table_names(connection: Connection) -> list[str]:
     return sorted(name for name, kind in connection.query("SHOW FULL TABLES") if kind != "VIEW")
@@ -101,11 +107,7 @@ def fetch_layout(connection: Connection, table_name: str, logs_cascades: bool) -
     for row in connection.query(f"SHOW FULL COLUMNS FROM {quoted_name}"):
         name, definition, collation, extra = (_decode_text(row[index] or "") for index in (0, 1, 2, 6))
         has_generated_columns |= "STORED" in extra
-        try:
-            is_virtual = "VIRTUAL" in extra
-            columns[name] = "it is a virtual column" if is_virtual else resolve_type(definition, collation)
-        except UnsupportedTypeError as error:
-            columns[name] = str(error)
+        columns[name] = _resolve_column(definition, collation, extra)
     key_index_name, primary_key = _fetch_key(connection, table_name)
     if not primary_key:
         raise ConfigError(
@@ -126,6 +128,21 @@ def fetch_layout(connection: Connection, table_name: str, logs_cascades: bool) -
         logs_cascades,
         has_generated_columns,
     )
+
+
+def fetch_columns(
+    connection: Connection, table_names: Collection[str]
+) -> dict[str, dict[str, ColumnType | str]]:
+    """Return `TableLayout.columns` by table name, with one query and without a position in the log."""
+    tables: dict[str, dict[str, ColumnType | str]] = {}
+    for row in connection.query(
+        "SELECT table_name, column_name, column_type, collation_name, extra FROM information_schema.columns "
+        f"WHERE table_schema = database() AND table_name IN ({', '.join(map(quote_text, table_names))}) "
+        "ORDER BY ordinal_position"
+    ):
+        table_name, name, *definition = (_decode_text(value or "") for value in row)
+        tables.setdefault(table_name, {})[name] = _resolve_column(*definition)
+    return tables
 
 
 def check_layout(context: Context, layout: TableLayout, table: TableSchema) -> None:
@@ -171,6 +188,13 @@ def fetch_size(connection: Connection, table_name: str) -> tuple[int, int]:
         f"WHERE table_schema = database() AND table_name = {quote_text(table_name)}"
     )
     return next(((count or 0, size or 0) for name, count, size in rows if name == table_name), (0, 0))
+
+
+def _resolve_column(definition: str, collation: str, extra: str) -> ColumnType | str:
+    try:
+        return "it is a virtual column" if "VIRTUAL" in extra else resolve_type(definition, collation)
+    except UnsupportedTypeError as error:
+        return str(error)
 
 
 def _build_column(context: Context, name: str, column_type: ColumnType) -> Column:

@@ -25,11 +25,13 @@ _URL_HINT = (
     "Write mysql://USER:PASSWORD@HOST:PORT/DATABASE, with special characters percent-encoded. The options "
     f"are {', '.join(_URL_OPTIONS)}, and ssl_mode is one of {', '.join(_SSL_MODES)}."
 )
-# Results keep each column's own character set, which is how the binary log has them.
+# Results keep each column's own character set, which is how the binary log has them. An invalid date can
+# be the bound of a key range. A generated primary key is in row events, so the catalog must show it.
 _SESSION_SETTINGS = (
-    "SET time_zone = '+00:00', sql_mode = '', character_set_results = NULL, sql_quote_show_create = 1, "
-    "sql_select_limit = 18446744073709551615, sql_big_selects = 1, sql_auto_is_null = 0, "
-    "lock_wait_timeout = 1, net_write_timeout = 600, wait_timeout = 600, completion_type = 0"
+    "SET time_zone = '+00:00', sql_mode = 'ALLOW_INVALID_DATES', character_set_results = NULL, "
+    "sql_quote_show_create = 1, sql_select_limit = 18446744073709551615, sql_big_selects = 1, "
+    "sql_auto_is_null = 0, lock_wait_timeout = 1, net_write_timeout = 600, wait_timeout = 600, "
+    "completion_type = 0 /*!80030 , show_gipk_in_create_table_and_information_schema = ON */"
 )
 _ACCESS_ERROR_CODES = (1044, 1045, 1049, 1130, 1251, 1698, 1820, 1862, 3118, 3159, 4151)
 _PRIVILEGE_ERROR_CODES = (1142, 1143, 1227)

@@ -117,7 +117,9 @@ class MySqlSession(SourceSession):
         self._log = TableLog(self._context, server.database, request.tables, states)
         self._skipped_tables = dict(self._log.problems)
         self._layouts = LayoutLoader(self._pool, self._log)
-        self._min_offset = max(self._layouts.read_first_layouts(), 0 if token and start else head_offset)
+        self._min_offset = self._layouts.read_first_layouts()
+        if not (token and start):
+            self._min_offset = max(self._min_offset, head_offset, self._layouts.comparison_offset)
         self._reader = BinlogReader(connection, self._log, start, gtids)
 
     def _find_first_position(self, connection: Connection) -> tuple[Boundary, GtidSet]:

@@ -56,6 +56,7 @@ STATE_TYPE = np.dtype(
             "gtid_low",
             "gtid_number",  # -1 for a group whose GTID is unknown, and 0 outside a group.
             "range_count",
+            "is_two_phase",  # The group starts, commits or rolls back an ALTER (binlog_alter_two_phase).
         )
     ]
 )
@@ -63,6 +64,7 @@ STATE_TYPE = np.dtype(
 _compile = numba.njit(cache=True, nogil=True)
 _inline = numba.njit(inline="always")
 _ARTIFICIAL_FLAG, _STATEMENT_END_FLAG, _STANDALONE_FLAG = 0x20, 1, 1
+_COMMIT_ID_FLAG, _XA_FLAGS, _ALTER_PHASE_FLAGS = 0x02, 0xC0, 0x0E
 _BEGIN, _COMMIT, _SAVEPOINT = (
     np.array(list(text), np.uint8) for text in (b"BEGIN", b"COMMIT", b"SAVEPOINT ")
 )
@@ -195,7 +197,11 @@ def scan_events(
                     _read_integer(data, start + 5, 4),
                 )
                 state.gtid_number = _read_integer(data, body, 8)
-                state.group = STATEMENT_GROUP if data[body + 12] & _STANDALONE_FLAG else TRANSACTION_GROUP
+                flags = data[body + 12]
+                state.group = STATEMENT_GROUP if flags & _STANDALONE_FLAG else TRANSACTION_GROUP
+                extra_index = body + (21 if flags & _COMMIT_ID_FLAG else 13)
+                has_extra_flags = extra_index < end and not flags & _XA_FLAGS
+                state.is_two_phase = data[extra_index] & _ALTER_PHASE_FLAGS if has_extra_flags else 0
         elif kind == QUERY:
             text = body + 13 + _read_integer(data, body + 11, 2) + data[body + 8] + 1
             if end - text == len(_BEGIN) and _starts_with(data, text, end, _BEGIN, 0, len(_BEGIN)):

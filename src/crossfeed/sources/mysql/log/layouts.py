@@ -1,10 +1,22 @@
-"""The readings of the catalog that give tables their layouts. `table_log` has the argument."""
+"""The readings of the catalog that give tables their layouts. `table_log` has the argument.
+
+DDL under `sql_log_bin = 0`, as in a rolling schema change, is not in the log. So the layouts in use are
+compared with the catalog periodically. A difference may also come from DDL that the log has not reached yet,
+so it counts only if it remains at the head of a reading.
+"""
 
 import math
 import time
+from contextlib import suppress
 
 from crossfeed.model.errors import ConfigError, TableLockedError
-from crossfeed.sources.mysql.catalog import TableLayout, check_layout, fetch_layout, lock_definition
+from crossfeed.sources.mysql.catalog import (
+    TableLayout,
+    check_layout,
+    fetch_columns,
+    fetch_layout,
+    lock_definition,
+)
 from crossfeed.sources.mysql.connection import ConnectionPool
 from crossfeed.sources.mysql.log.statements import ADDED_COLUMN
 from crossfeed.sources.mysql.log.table_log import TableLog
@@ -20,13 +32,20 @@ class LayoutLoader:
     def __init__(self, pool: ConnectionPool, log: TableLog) -> None:
         self._pool, self._log = pool, log
         self._readings: dict[str, tuple[int, TableLayout]] = {}
+        self._comparisons: dict[str, tuple[int, TableLayout]] = {}
         self._failed_at: dict[str, float] = {}
         self._settings_checked_at = -math.inf
         self._settings_problem = ""
 
     @property
     def next_offset(self) -> int | None:
-        return min((offset for offset, _ in self._readings.values()), default=None)
+        pending = (*self._readings.values(), *self._comparisons.values())
+        return min((offset for offset, _ in pending), default=None)
+
+    @property
+    def comparison_offset(self) -> int:
+        """The offset at which all pending comparisons with the catalog are complete."""
+        return max((offset for offset, _ in self._comparisons.values()), default=0)
 
     def read_first_layouts(self) -> int:
         """Read those of new tables and new columns. Return the offset from which they are all in use."""
@@ -47,6 +66,7 @@ class LayoutLoader:
     def update_layouts(self, offset: int) -> None:
         """`offset` is the log's last boundary. The reader must not have passed one at `next_offset`."""
         self._check_settings()
+        self._complete_comparisons(offset)
         for name in self._log.problems.keys() - self._readings.keys():
             if time.monotonic() - self._failed_at.get(name, -math.inf) > _RETRY_INTERVAL:
                 self._read_layout(name)
@@ -74,16 +94,39 @@ class LayoutLoader:
                 self._log.remove_layout(
                     name, f"{label} no longer logs the foreign key actions of table {name!r}"
                 )
+        self._start_comparisons()
         self._settings_checked_at = time.monotonic()
+
+    def _start_comparisons(self) -> None:
+        if not (names := self._log.layouts.keys() - self._comparisons.keys()):
+            return
+        with self._pool.acquire() as connection:
+            tables = fetch_columns(connection, names)
+        for name in names & tables.keys():
+            if not self._log.layouts[name].has_columns(tables[name]):
+                with suppress(ConfigError, TableLockedError):  # The log may still precede the cause.
+                    self._comparisons[name] = self._fetch_reading(name)
+
+    def _complete_comparisons(self, offset: int) -> None:
+        for name, (head_offset, actual) in list(self._comparisons.items()):
+            if head_offset <= offset:
+                del self._comparisons[name]
+                if (layout := self._log.layouts.get(name)) and not layout.has_columns(actual.columns):
+                    cause = "was altered by DDL that is not in the binary log (sql_log_bin)"
+                    self._log.remove_layout(name, f"{self._pool.context.label}: table {name!r} {cause}")
+
+    def _fetch_reading(self, name: str) -> tuple[int, TableLayout]:
+        with self._pool.acquire() as connection, lock_definition(connection, name):
+            layout = fetch_layout(connection, name, self._settings.logs_cascades)
+            return fetch_head(connection).offset, layout
 
     def _read_layout(self, name: str) -> None:
         if self._settings_problem:
             return
         try:
-            with self._pool.acquire() as connection, lock_definition(connection, name):
-                layout = fetch_layout(connection, name, self._settings.logs_cascades)
-                check_layout(self._pool.context, layout, self._log.tables[name])
-                self._readings[name] = (fetch_head(connection).offset, layout)
+            head_offset, layout = self._fetch_reading(name)
+            check_layout(self._pool.context, layout, self._log.tables[name])
+            self._readings[name] = (head_offset, layout)
         except (ConfigError, TableLockedError) as error:
             self._failed_at[name] = time.monotonic()
             self._log.remove_layout(name, str(error))

@@ -215,7 +215,8 @@ class BinlogReader:
             self._table_maps[state.table_index] = body[8:]
             self._set_table_maps(self._table_maps)
         elif kind in (events.QUERY, _COMPRESSED_QUERY):
-            self._handle_statement(_parse_query(body, kind, bool(flags & _THREAD_SPECIFIC_FLAG)))
+            is_uncertain = bool(flags & _THREAD_SPECIFIC_FLAG or state.is_two_phase)
+            self._handle_statement(_parse_query(body, kind, is_uncertain))
         elif kind == events.XA_PREPARE:
             is_one_phase, format_id, global_length, branch_length = struct.unpack_from("<?iII", body)
             if not is_one_phase:
@@ -276,12 +277,12 @@ def _encode_name(name: str) -> bytes:
     return bytes([len(name.encode())]) + name.encode() + b"\0"
 
 
-def _parse_query(body: bytes, kind: int, uses_temporary_table: bool) -> Statement:
+def _parse_query(body: bytes, kind: int, is_uncertain: bool) -> Statement:
     start = 13 + int.from_bytes(body[11:13], "little")
     database, text = body[start : start + body[8]], body[start + body[8] + 1 :]
     if kind == _COMPRESSED_QUERY:
         text = zlib.decompress(text[1 + (text[0] & 7) :])
-    return Statement(database.decode(errors="replace"), text.decode("latin1"), uses_temporary_table)
+    return Statement(database.decode(errors="replace"), text.decode("latin1"), is_uncertain)
 
 
 def _decompress_payload(body: bytes) -> bytes:

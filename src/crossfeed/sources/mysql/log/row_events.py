@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from crossfeed.model.changes import Changes, add_null_columns
 from crossfeed.model.schema import TableSchema
@@ -84,10 +85,17 @@ def decode_row_events(label: str, rows: RowEvents, table: TableSchema, layout: T
         name: read_event_field(Fields(rows.data, starts[index, :count], lengths[index, :count]), item)
         for index, (name, item) in enumerate(types.items())
     }
+    if any(_has_unknown_member(stored[name], item) for name, item in types.items() if item.labels):
+        raise LayoutMismatchError("has a member of an enum or a set in the log that was not in the catalog")
     if len(types) == len(names):
         return Changes(convert_rows(label, table, types, stored), operations[:count].copy())
     known_rows = convert_rows(label, table.select_columns(types), types, stored)
     return Changes(add_null_columns(known_rows, table.arrow_schema), operations[:count].copy())
+
+
+def _has_unknown_member(stored: pa.Array, column_type: ColumnType) -> bool:
+    maximum = pc.max(stored).as_py() or 0
+    return (maximum if column_type.kind == "enum" else maximum.bit_length()) > len(column_type.labels)
 
 
 def _is_match(mapped: _MappedColumn, expected: ColumnType) -> bool:

@@ -64,11 +64,16 @@ class Effect(Enum):
 
 
 class Statement(NamedTuple):
-    """`text` has one character for each byte, whatever the client's character set was."""
+    """The content of a query event.
+
+    Attributes:
+        text: Has one character for each byte, whatever the client's character set was.
+        is_uncertain: Whether it may apply to a temporary table, or is one phase of a two-phase `ALTER`.
+    """
 
     database: str
     text: str
-    uses_temporary_table: bool = False
+    is_uncertain: bool = False
 
 
 def format_xid(format_id: int, global_length: int, data: bytes) -> str:
@@ -101,7 +106,7 @@ def find_effect(statement: Statement, database: str, name: str, layout: TableLay
     if tokens is None:
         return layout if is_new_table else Effect.REDEFINED
     effect = _follow_statement(tokens, statement.database, (database, name), layout)
-    if effect is not None and (effect is layout or not statement.uses_temporary_table):
+    if effect is not None and (effect is layout or not statement.is_uncertain):
         return effect
     names = {(first.lower(), second.lower()) for first, second in _list_names(tokens, statement.database)}
     is_named = (database.lower(), name.lower()) in names or (

@@ -53,11 +53,16 @@ def plan_bounds(
         [(low, high)] = connection.query(f"SELECT min({first_key}), max({first_key}) FROM {quoted_table}")
         if low is not None and high - low <= _MAX_KEYS_PER_ROW * total_count:
             return [[str(key)] for key in range(low + row_count, high + 1, row_count)]
+    is_regular = _format_regular_key_condition(names, layout)
+    if is_regular != "true" and connection.query(
+        f"SELECT 1 FROM {quoted_table} WHERE NOT ({is_regular}) LIMIT 1", SCAN_TIMEOUT_SECONDS
+    ):
+        return []
     bounds: list[Bound] = []
     selection = ", ".join(f"hex(concat({quote_name(name)}))" for name in names)
     while rows := connection.query(
         f"SELECT {selection} FROM {quoted_table} FORCE INDEX ({quote_name(layout.key_index_name)}) "
-        f"WHERE {_format_comparison(names, bounds[-1], '>', '>') if bounds else 'true'} "
+        f"WHERE {_format_comparison(names, bounds[-1], '>', '>') if bounds else 'true'} AND {is_regular} "
         f"ORDER BY {', '.join(map(quote_name, names))} LIMIT 1 OFFSET {row_count - bool(bounds)}",
         SCAN_TIMEOUT_SECONDS,
     ):
@@ -77,6 +82,20 @@ def format_ranges(table: TableSchema, bounds: Sequence[Bound]) -> list[str]:
 def _is_ordered(column_type: ColumnType) -> bool:
     """An index has only a prefix of a `text` or a `blob`, and an enum sorts otherwise than it compares."""
     return column_type.kind in _ORDERED_KINDS and column_type.field_type != FieldType.BLOB
+
+
+def _format_regular_key_condition(names: Sequence[str], layout: TableLayout) -> str:
+    """Return a condition for the keys that the index orders as comparisons do.
+
+    MariaDB pads a `char` with spaces in an index, but not in a comparison by a `nopad` collation. So a range
+    can miss a key with a character that sorts before the space. A key that is written later is in the log.
+    """
+    conditions = [
+        f"cast({quote_name(name)} AS binary) NOT REGEXP '[^ -~]'"
+        for name in names
+        if (item := layout.get_type(name)).field_type == FieldType.STRING and "_nopad_" in item.collation
+    ]
+    return " AND ".join(conditions) or "true"
 
 
 def _format_constant(hex_text: str, column_type: ColumnType) -> str:

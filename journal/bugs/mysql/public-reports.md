@@ -1,0 +1,36 @@
+# MySQL and Iceberg: cases from other tools' bug reports
+
+The cases ran on MySQL 8.4, MariaDB 10.11 and a SQL catalog, through the connector interface. Each find has a control without the trigger, which passed.
+A report gave the topic of a case; it is not always the same bug.
+
+## Finds
+
+| Started from | Trigger | Result | Fix |
+|---|---|---|---|
+| Maxwell 452, 468 and 854: its stored schema differs from the server's | DDL under `sql_log_bin = 0` that keeps the types of the table map, also on a standby before a failover | The layout in the resume token stayed for good. A moved column or reordered enum gave wrong rows | The layouts are compared with the catalog at a session's start and every 10 s. After a failover, the first checkpoint waits for that |
+| Debezium pull 201: enum numbers without a label | The same, with a new member | `ArrowIndexError`, or a set without that member | A layout mismatch, so a gap at once |
+| Canal 2785, Flink CDC 68, Debezium pull 7211: hidden columns | A generated invisible primary key, `show_gipk_in_create_table_and_information_schema = OFF`, and a unique index | A gap at each write. With a functional index too, all columns were shifted | The session sets that variable to `ON` |
+| Reading `statements.py` | MariaDB's `binlog_alter_two_phase`, and `DROP a, ADD a int, ADD UNIQUE (b)` that fails | The statement is logged at its start and at its rollback. It was applied, and shifted the columns | The GTID event's flags mark such a statement, and it is a gap if it edits columns |
+| gh-ost 909: lost rows with binary keys | MariaDB, a `char` key in a `nopad` collation, with a tab or a NUL | The backfill had 21 of 27 rows: the index pads with spaces, and a comparison does not | Such a table is one range if a key has anything but printable ASCII |
+| The same | MySQL, and the key `2021-02-30` as a chunk's bound | `Incorrect DATE value`, as a transient error | The session has `ALLOW_INVALID_DATES` |
+| Trino pull 27837: default values | An Iceberg default of a nanosecond timestamp, list, map or struct | PyIceberg's `TypeError` left the session, for all tables | An error of that table. It still cannot be read |
+
+Unlogged DDL on the same server can still give wrong rows until the next comparison. A table map's id changes with any DDL, so holding the checkpoint at each new id
+would close that window. But ids also change at each eviction from the table cache, and the hold would last until the head of a backlog. That was not built.
+
+## Without a find
+
+| Started from | Cases |
+|---|---|
+| gh-ost 909 | Chunk bounds on `varbinary`, `uuid`, zero dates, and `char` or `varchar` in five other collations, with control characters and expansions |
+| Reading `filters.py` | Pre-filters on `uuid`, `zerofill`, `decimal(20,0) unsigned`, `decimal(38,30)`, `bit(1)`, enums in `latin1` or with digits or number 0, `timestamp(6)` and `ascii`, under a global time zone of +05:30 and `PAD_CHAR_TO_FULL_LENGTH` |
+| Reading `statements.py` | Followed DDL that copies a table with invalid dates, an invalid enum and an auto-increment of 0, in four SQL modes |
+| Reading `catalog.py` | A cascade into the base of a stored generated column. Both servers refuse the definition |
+| DuckDB Iceberg 624, 491 and pull 1217 | 49,995 equality deletes, a second delete file by NULL, and a delete file with further columns |
+| ClickHouse 111664, Trino pull 27380 | Swapped column names; an equality delete after the partition column was dropped; promotion of `float`, `decimal` and `date` |
+| Trino 11338 and pull 24816 | INT96 and millisecond timestamps from year 1 to 9999; names with a dot or a space, written and imported |
+| Trino pull 27837 | `initial-default` of 14 primitive types |
+| Reading `manifests.py` | A repeated text key beyond the 16 characters of its bounds. PyIceberg itself cannot write a bound that ends in U+D7FF |
+
+Read but not run, since tests or the code cover them: gh-ost 629 (purged log), 854 (statement format), 1030 (late commit) and 1366 (files over 4 GiB),
+python-mysql-replication 280 (inline JSON values), StarRocks 73901 (equality deletes across partitions).

@@ -1,0 +1,104 @@
+"""Rows are never decoded with columns other than their table's, also if the log does not show the DDL."""
+
+import time
+
+import pymysql
+import pytest
+
+from crossfeed.model.errors import LogGapError
+from crossfeed.sources.mysql.log import layouts
+from tests.sources.mysql.database import read_events
+
+pytestmark = [pytest.mark.integration, pytest.mark.slow]
+
+INSERTION = "INSERT INTO items (unread, id, amount, status) VALUES (7, 8, 9, 'b')"
+
+
+@pytest.fixture
+def replica(database):
+    database.execute(
+        "CREATE TABLE items (unread int, id int PRIMARY KEY, amount int, status enum('a', 'b'), "
+        "tags set('a'))",
+        "INSERT INTO items VALUES (0, 1, 2, 'a', ''), (0, 2, 2, 'a', '')",
+    )
+    with database.open_replica("items", columns=["amount", "status", "tags"]) as replica:
+        replica.backfill()
+        yield replica
+
+
+def alter_without_logging(database, clause):
+    database.execute("SET sql_log_bin = 0", f"ALTER TABLE items {clause}", "SET sql_log_bin = 1")
+
+
+def assert_exact_after_backfill(database, replica):
+    replica.backfill()
+    database.execute("UPDATE items SET amount = amount + 100")
+    database.assert_matches(replica)
+
+
+@pytest.mark.parametrize("clause", ["MODIFY amount int FIRST", "MODIFY status enum('b', 'a')"])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_unlogged_ddl_is_a_gap(database, replica, monkeypatch, clause, restarts):
+    alter_without_logging(database, clause)
+    database.execute(INSERTION)
+    if restarts:
+        replica.reopen()
+    else:
+        monkeypatch.setattr(layouts, "_SETTINGS_INTERVAL", 0.3)
+        time.sleep(0.3)
+    assert set(read_events(replica)[0]) == {"items"}
+    assert_exact_after_backfill(database, replica)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the catalog is compared only periodically")
+def test_unlogged_ddl_is_a_gap_before_its_first_row(database, replica, monkeypatch):
+    monkeypatch.setattr(layouts, "_SETTINGS_INTERVAL", 3600)
+    alter_without_logging(database, "MODIFY status enum('b', 'a')")
+    database.execute(INSERTION)
+    assert set(read_events(replica)[0]) == {"items"}
+
+
+def test_unlogged_ddl_is_a_gap_while_the_log_is_idle(database, replica):
+    alter_without_logging(database, "MODIFY amount int FIRST")
+    replica.reopen()
+    with pytest.raises(LogGapError, match="sql_log_bin"):
+        replica.catch_up()
+
+
+@pytest.mark.parametrize(
+    ("clause", "assignment"),
+    [("MODIFY status enum('a', 'b', 'c')", "status = 'c'"), ("MODIFY tags set('a', 'b')", "tags = 'a,b'")],
+)
+def test_unknown_member_is_a_gap_at_once(database, replica, clause, assignment):
+    alter_without_logging(database, clause)
+    database.execute(f"UPDATE items SET {assignment}")
+    assert set(read_events(replica)[0]) == {"items"}
+    assert_exact_after_backfill(database, replica)
+
+
+def test_two_phase_ddl_that_fails_does_not_move_columns(database, replica):
+    if not database.is_mariadb:
+        pytest.skip("the setting is MariaDB's")
+    database.execute("SET binlog_alter_two_phase = ON")
+    with pytest.raises(pymysql.IntegrityError):
+        database.execute("ALTER TABLE items DROP unread, ADD unread int, ADD UNIQUE (amount)")
+    database.execute("UPDATE items SET unread = 1")
+    assert set(read_events(replica)[0]) == {"items"}
+    assert_exact_after_backfill(database, replica)
+
+
+def test_generated_key_that_the_catalog_hides_does_not_move_columns(database):
+    if database.is_mariadb:
+        pytest.skip("the setting is MySQL's")
+    database.execute(
+        "SET sql_generate_invisible_primary_key = ON",
+        "CREATE TABLE items (id bigint NOT NULL UNIQUE, amount bigint, KEY ((amount + 1)))",
+        "SET GLOBAL show_gipk_in_create_table_and_information_schema = OFF",
+    )
+    try:
+        with database.open_replica("items") as replica:
+            replica.backfill()
+            database.execute("INSERT INTO items VALUES (70, 80)")
+            database.assert_matches(replica)
+    finally:
+        database.execute("SET GLOBAL show_gipk_in_create_table_and_information_schema = ON")
