@@ -20,3 +20,7 @@ From the independent testers and the developers. Each is a suspicion from readin
   Upgrades with Sentinel, with etcd and S3, or with several URLs of a source other than PostgreSQL.
 - **Queries.** A gateway stayed at 1.7 GB under a limit of 1 GB after a 53200. An `OR` with an invalid constant answers where PostgreSQL fails. Memory of a sorted `unnest`.
   Collations in `DISTINCT` aggregates, `VALUES` under `LIMIT` with grouping, NULLs and scales in a subquery before `ANY`, and positional widths of `printf`.
+- **Histories.** None covers a restore of all metadata, the loss of a zone, a rolling restart, a source's failover or repair, wrong clocks, or queries under row filters.
+- **Speed of groups.** With 200 views on 12 workers, the gateway decodes about 5,000 pieces for each commit, and nothing slows the versions for it. Query nodes could publish a group at once.
+- **Speed of serving.** Sums kept by carrier would survive a rate card. The key index does not count against `memory_limit`. Encoding `COPY` text is 40% of a subscriber's cost.
+- **Speed of sources and planning.** For MySQL: parallel conversion of columns, hardware CRC, and protocol compression. Opening DuckDB, parsing and printing are half of a view's planning.
