@@ -194,19 +194,34 @@ def test_filter_never_compares_another_type_as_text(tmp_path):
     allowed = [
         *("amount::DECIMAL(38,9) < 5", "amount IS NOT NULL AND code = 'a'", "code <> 'b'"),
         *("rtrim(padded) <> 'b'", "amount IS NULL OR TRY_CAST(amount AS DOUBLE) < 5"),
+        *("city = 'a'", "city IN ('a', 'c') OR host IS NULL", "lower(city) <> 'b'", "host = '10.0.0.9'"),
+        *("host::VARCHAR LIKE '%.9'", "(data -> 'k') ->> '$' <> '2'", "data ->> 'k' = '1'"),
     ]
     denied = [
         *("amount < '5'", "amount <> '10.40'", "amount = 10", "(coalesce(amount, '0') < '5')::INTEGER = 1"),
         *("amount::DOUBLE < 0 OR amount < '5'", "code <> 'b  '", "padded <> 'b'", "name <> 'B'"),
+        *("city <> 'B'", "NOT (city = 'B')", "city NOT IN ('B')", "city NOT LIKE 'B%'", "trim(city) <> 'B'"),
+        *(
+            "(city = 'B') IS NOT TRUE",
+            "host < '10.0.0.91'",
+            "host <> '10.0.0.10/32'",
+            """data <> '{"k":2}'""",
+        ),
     ]
     source_types = {
         "amount": SourceType("numeric"),
         "code": SourceType("char", length=3),
         "padded": SourceType("char", is_padded=True),
         "name": SourceType("citext"),
+        "city": SourceType("collated", "und-u-ks-level2"),
+        "host": SourceType("other", "inet"),
     }
     columns = [Column(name, "VARCHAR", source_type) for name, source_type in source_types.items()]
-    _, rows = compute_view_rows("FROM (VALUES ('1.5', 'a', 'a ', 'a'), ('10.4', 'b', 'b  ', 'b'))")
+    columns.append(Column("data", "JSON"))
+    _, rows = compute_view_rows(
+        """FROM (VALUES ('1.5', 'a', 'a ', 'a', 'a', '10.0.0.9', '{"k": 1}'),
+            ('10.4', 'b', 'b  ', 'b', 'b', '10.0.0.10', '{"k": 2}'))"""
+    )
     users = {
         f"user{index}": UserConfig(password="x", row_filters={"sales": text})
         for index, text in enumerate(allowed + denied)

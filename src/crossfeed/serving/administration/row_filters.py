@@ -20,7 +20,7 @@ from crossfeed.model.names import fold_case
 from crossfeed.model.plan import Expression, InputColumn
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import StoredView
-from crossfeed.model.types import quote_identifier
+from crossfeed.model.types import SourceType, quote_identifier
 from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors
 from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.planning.values import ValueConverter
@@ -139,7 +139,8 @@ def _bind_filter(database: QueryDatabase, view: StoredView, row_filter: str) -> 
 
 def _check_text_comparisons(nodes: list[syntax.Node], column: Column) -> None:
     """Raise `ValueError` if `column` is stored as text, and comparing that text could admit other rows."""
-    if not (source_type := column.source_type):
+    source_type = SourceType("other", "json") if column.type == "JSON" else column.source_type
+    if not source_type:
         return
     if source_type.kind == "citext":
         raise ValueError("it reads a citext column; add that column's lower() to the view")
@@ -147,13 +148,13 @@ def _check_text_comparisons(nodes: list[syntax.Node], column: Column) -> None:
     def is_column(node: syntax.Node) -> bool:
         return fold_case(".".join(node.get("column_names", ()))) == fold_case(column.name)
 
-    def is_read_as_text(is_conversion: Callable[[syntax.Node], bool]) -> bool:
+    def is_read_as_text(is_conversion: Callable[[syntax.Node], bool], root: syntax.Node = nodes[0]) -> bool:
         def is_safe(node: syntax.Node) -> bool:
             is_unary = is_conversion(node) or node.get("type") in _NULL_TESTS
             operands = (child.get("expression", child) for child in syntax.list_children(node))
             return is_unary and any(map(is_column, operands))
 
-        return any(map(is_column, syntax.walk_tree(nodes[0], is_safe)))
+        return any(map(is_column, syntax.walk_tree(root, is_safe)))
 
     if source_type.kind == "numeric" and is_read_as_text(lambda node: node.get("class") == "CAST"):
         raise ValueError("it reads a numeric column that is stored as text; cast that column to a DECIMAL")
@@ -161,6 +162,30 @@ def _check_text_comparisons(nodes: list[syntax.Node], column: Column) -> None:
         raise ValueError("it reads a char column that is stored with padding; apply rtrim() to that column")
     if source_type.kind == "char" and any(text.endswith(" '") for text in _list_literals(nodes)):
         raise ValueError("it has a char column and a string with trailing spaces; remove those spaces")
+
+    def is_explicit_text(node: syntax.Node) -> bool:
+        if source_type.kind == "collated":
+            return syntax.get_function_name(node) in ("lower", "upper")
+        return node.get("class") in ("CAST", "FUNCTION", "LAMBDA")
+
+    has_own_equality = source_type.kind == "other" or (
+        source_type.kind == "collated" and source_type.name != "C"
+    )
+    # Equal bytes are equal values, so an equality that nothing negates admits no other row.
+    if has_own_equality and any(
+        is_read_as_text(is_explicit_text, part)
+        for part in _split_conditions(nodes[0])
+        if not (part["type"] in ("COMPARE_EQUAL", "COMPARE_IN") and _is_simple_comparison(part))
+    ):
+        remedy = "apply lower() to that column" if source_type.kind == "collated" else "cast that column"
+        raise ValueError(f"it compares the bytes of a column of {source_type.name}; use = or IN, or {remedy}")
+
+
+def _split_conditions(node: syntax.Node) -> list[syntax.Node]:
+    """Return the operands of nested `AND` and `OR`."""
+    if node["class"] != "CONJUNCTION":
+        return [node]
+    return [part for child in node["children"] for part in _split_conditions(child)]
 
 
 def _check_literals(database: QueryDatabase, nodes: list[syntax.Node], column: Column) -> None:
