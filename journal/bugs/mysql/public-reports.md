@@ -13,6 +13,8 @@ A report gave the topic of a case; it is not always the same bug.
 | Reading `statements.py` | MariaDB's `binlog_alter_two_phase`, and `DROP a, ADD a int, ADD UNIQUE (b)` that fails | The statement is logged at its start and at its rollback. It was applied, and shifted the columns | The GTID event's flags mark such a statement, and it is a gap if it edits columns |
 | gh-ost 909: lost rows with binary keys | MariaDB, a `char` key in a `nopad` collation, with a tab or a NUL | The backfill had 21 of 27 rows: the index pads with spaces, and a comparison does not | Such a table is one range if a key has anything but printable ASCII |
 | The same | MySQL, and the key `2021-02-30` as a chunk's bound | `Incorrect DATE value`, as a transient error | The session has `ALLOW_INVALID_DATES` |
+| A pipeline with pre-filters | `name = 'x' COLLATE "C"`, where only `name` has a collation. Also in PostgreSQL | The comparison still ignored case, since an expression without a source type was not rewritten | A term records `COLLATE "C"`, which overrides another operand's collation. Planner version 3 rebuilds such views |
+| Cuts during background receiving | Another thread closes a TLS session | Python's `shutdown` ends decryption, so the reader parsed ciphertext and reported a gap | Bytes received after `close` has begun are discarded |
 | Trino pull 27837: default values | An Iceberg default of a nanosecond timestamp, list, map or struct | PyIceberg's `TypeError` left the session, for all tables | An error of that table. It still cannot be read |
 
 Unlogged DDL on the same server can still give wrong rows until the next comparison. A table map's id changes with any DDL, so holding the checkpoint at each new id
@@ -24,6 +26,8 @@ would close that window. But ids also change at each eviction from the table cac
 |---|---|
 | gh-ost 909 | Chunk bounds on `varbinary`, `uuid`, zero dates, and `char` or `varchar` in five other collations, with control characters and expansions |
 | Reading `filters.py` | Pre-filters on `uuid`, `zerofill`, `decimal(20,0) unsigned`, `decimal(38,30)`, `bit(1)`, enums in `latin1` or with digits or number 0, `timestamp(6)` and `ascii`, under a global time zone of +05:30 and `PAD_CHAR_TO_FULL_LENGTH` |
+| Reading `filters.py` | A pipeline with filters on zero dates under `null_on_error`, unsigned values, decimals, enums and timestamps, through a purged log and `verify`. Its planner may have chosen unfiltered scans |
+| Reading `packets.py` | 16 streams without TLS that were killed or closed at random times in a backlog of 100 MB |
 | Reading `statements.py` | Followed DDL that copies a table with invalid dates, an invalid enum and an auto-increment of 0, in four SQL modes |
 | Reading `catalog.py` | A cascade into the base of a stored generated column. Both servers refuse the definition |
 | DuckDB Iceberg 624, 491 and pull 1217 | 49,995 equality deletes, a second delete file by NULL, and a delete file with further columns |

@@ -14,7 +14,7 @@ from crossfeed.model.plan import Plan
 from crossfeed.planner.dimensions import find_range_inputs
 from crossfeed.storage.records import ViewDefinition
 
-PLANNER_VERSION = 2
+PLANNER_VERSION = 3
 # A stored plan has `FLOAT` for `real` too. A column's type follows an apostrophe, so it does not match.
 _BARE_CAST_PATTERN = re.compile(r'[ (.]"?(float\b|(numeric|decimal|dec)\b(?!"?\())', re.IGNORECASE)
 # Such a string was rounded to the scale of a `DECIMAL` beside it.
@@ -27,7 +27,9 @@ def has_outdated_plan(definition: ViewDefinition) -> bool:
     plan = definition.plan
     if _has_unprobed_partition_key(plan):  # The planner no longer gives such a plan, so no version is needed.
         return True
-    return definition.planner_version < PLANNER_VERSION and (
+    if definition.planner_version < 3 and _may_have_ignored_collate(repr(plan)):
+        return True
+    return definition.planner_version < 2 and (
         _may_have_lost_digits(repr(plan))
         or _may_lack_padding(plan)
         or (definition.planner_version < 1 and _has_version_0_fault(plan))
@@ -42,6 +44,11 @@ def _has_unprobed_partition_key(plan: Plan) -> bool:
         for stage in plan.join_stages
         for name, join in zip(stage.inputs[1:], stage.joins, strict=True)
     )
+
+
+def _may_have_ignored_collate(plan_text: str) -> bool:
+    """`COLLATE "C"` on an operand without a source type did not override the other one's collation."""
+    return "_sort_key(" in plan_text and "COLLATE" in plan_text
 
 
 def _may_have_lost_digits(plan_text: str) -> bool:

@@ -1,11 +1,15 @@
 """Whatever the binary log holds is followed exactly, or is a gap in the tables that it may have changed."""
 
+import select
 import threading
 import time
 
 import pytest
+from pymysql.constants import COMMAND
 
 from crossfeed.model.errors import ConfigError, LogGapError, TransientError
+from crossfeed.sources.mysql.connection import Connection
+from crossfeed.sources.mysql.packets import PacketBuffer
 from tests.sources.mysql.database import Database, read_events
 from tests.sources.replica import describe_with_errors
 
@@ -46,6 +50,21 @@ def test_large_transaction_is_split_into_batches_without_a_checkpoint(database, 
         checkpoints.append(replica.read_batch())
     assert not all(checkpoints)
     assert len(replica.rows["items"]) == 1992
+
+
+def test_reader_receives_no_ciphertext_while_its_connection_is_being_closed(database, monkeypatch):
+    """A TLS socket stops decrypting at `shutdown`, and its descriptor stays open until `close`."""
+    connection = Connection(database.source.context)
+    buffer = PacketBuffer(connection, 10)
+    connection.send_command(COMMAND.COM_QUERY, b"SELECT 1")
+    select.select([connection.socket], [], [])
+    with monkeypatch.context() as patch:
+        patch.setattr(connection._driver, "close", lambda: None)
+        connection.close()
+        with pytest.raises(TransientError):
+            buffer.receive(0)
+    connection.close()
+    assert buffer.end == 0
 
 
 def test_backlog_of_many_buffers_survives_a_killed_stream(database, replica):

@@ -103,6 +103,19 @@ def test_plan_that_may_have_misrouted_deletes_is_outdated(condition, is_outdated
 
 
 @pytest.mark.parametrize(
+    ("suffix", "is_outdated"), [(' AND code < upper(code) COLLATE "C"', True), ("", False)]
+)
+def test_plan_with_collate_and_a_sort_key_is_outdated(suffix, is_outdated):
+    table = build_table("db.t", "id BIGINT; code VARCHAR; tag VARCHAR")
+    *others, tag = table.schema.columns
+    columns = (*others, replace(tag, source_type=SourceType("collated", "utf8mb4_0900_ai_ci")))
+    table = replace(table, schema=replace(table.schema, columns=columns))
+    plan = plan_sql(f"SELECT id FROM db.t WHERE tag = 'a'{suffix}", [table])
+    assert has_outdated_plan(ViewDefinition("v", 1, "", (), plan, planner_version=2)) == is_outdated
+    assert not has_outdated_plan(ViewDefinition("v", 1, "", (), plan, planner_version=PLANNER_VERSION))
+
+
+@pytest.mark.parametrize(
     ("value", "is_outdated"),
     [
         ("(tags || tags)[1]", True),

@@ -6,6 +6,7 @@ also what PostgreSQL's functions see of a `citext`. An expression with no such c
 
 import functools
 import itertools
+from collections.abc import Sequence
 from dataclasses import replace
 
 import msgspec
@@ -130,8 +131,10 @@ class ExpressionRewriter:
             operands, original_operands = numerics.convert_fraction_literals(builder, operands), operands
             self.has_source_types |= operands != original_operands
         if not any(term.source_type or term.reads_json for term in operands):
-            return Term(replace_operands(node, operands), is_varchar=_returns_varchar(name, operands))
+            term = Term(replace_operands(node, operands), is_varchar=_returns_varchar(name, operands))
+            return _propagate_collate_c(builder, node, operands, term)
         self.has_source_types = True
+        operands = _apply_collate_c(operands)
         if search_operands := map_searches.rewrite_search_operands(builder, name, operands):
             operands = search_operands
         else:
@@ -162,7 +165,8 @@ class ExpressionRewriter:
         if nested_type and not result.source_type:
             result = nesting.assign_source_type(result, nested_type, builder.find_type(result))
         reads_json = any(term.reads_json for term in operands)
-        return replace(result, reads_json=reads_json, is_varchar=_returns_varchar(name, operands))
+        result = replace(result, reads_json=reads_json, is_varchar=_returns_varchar(name, operands))
+        return result if result.source_type else _propagate_collate_c(builder, node, operands, result)
 
     def _rewrite_reference(self, node: Node, builder: TermBuilder) -> Term:
         names = node["column_names"]
@@ -214,8 +218,26 @@ class ExpressionRewriter:
         self.has_source_types |= any(term.source_type for row in fields for term in row)
         nesting.check_comparison(itertools.chain(*fields), is_ordered)
         fields = [list(map(nesting.erase_nested_type, row)) for row in fields]
-        keys = [build_keys(builder, column, is_ordered) for column in zip(*fields, strict=True)]
+        keys = [build_keys(builder, _apply_collate_c(item), is_ordered) for item in zip(*fields, strict=True)]
         return [Term(replace_operands(row, [key[index] for key in keys])) for index, row in enumerate(rows)]
+
+
+def _is_collate_c(node: Node) -> bool:
+    return bool(node["class"] == "COLLATE" and node["collation"].upper() in ("C", "POSIX"))
+
+
+def _propagate_collate_c(builder: TermBuilder, node: Node, operands: list[Term], result: Term) -> Term:
+    inherits = any(term.has_collate_c for term in operands) and builder.find_type(result) == "VARCHAR"
+    return replace(result, has_collate_c=inherits or _is_collate_c(node))
+
+
+def _apply_collate_c(operands: Sequence[Term]) -> list[Term]:
+    """`COLLATE "C"` decides over the collation of another operand, but not over a type such as `citext`."""
+    has_collation = any(term.kind == "collated" for term in operands)
+    return [
+        replace(term, source_type=BINARY_COLLATION) if has_collation and term.has_collate_c else term
+        for term in operands
+    ]
 
 
 def _change_source_type(builder: TermBuilder, value: Term, encoded_type: Term | None = None) -> Term:
@@ -345,7 +367,7 @@ def _rewrite_text_function(builder: TermBuilder, node: Node, operands: list[Term
     unchanged = Term(replace_operands(node, operands))
     if name == "COLLATE":
         text = builder.build_term("CAST($1 AS VARCHAR)", *operands, source_type=BINARY_COLLATION)
-        return text if node["collation"].upper() in ("C", "POSIX") else unchanged
+        return text if _is_collate_c(node) else unchanged
     if first.kind == "char" and name in (*_LIKE_OPERATORS, "regexp_matches", "regexp_full_match"):
         return Term(replace_operands(node, [add_padding(builder, first), *operands[1:]]))
     if first_type and first_type.kind == "citext":
@@ -361,7 +383,8 @@ def _rewrite_text_function(builder: TermBuilder, node: Node, operands: list[Term
     is_inet = first_type and (first_type.kind, first_type.name) == ("other", "inet")
     if is_inet and name == "OPERATOR_CAST" and builder.find_type(unchanged) == "VARCHAR":
         return builder.build_term(_INET_TO_TEXT, *operands)
-    collation = next((term.source_type for term in operands if term.kind == "collated"), None)
+    collations = [term.source_type for term in operands if term.kind == "collated"]
+    collation = BINARY_COLLATION if BINARY_COLLATION in collations else next(iter(collations), None)
     if collation and collation != BINARY_COLLATION and name in _COLLATED_SEARCHES:
         construct = f"a search for a substring in the nondeterministic collation {collation.name!r}"
         raise build_refusal(construct, comparisons.COLLATION_HINT)

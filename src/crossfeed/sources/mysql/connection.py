@@ -71,7 +71,7 @@ class Connection:
     _driver: Any
 
     def __init__(self, context: Context) -> None:
-        self.context = context
+        self.context, self.is_closed = context, False
         with self.translate_errors():
             self._driver = _MeteredConnection(
                 **_parse_url(context),
@@ -115,6 +115,7 @@ class Connection:
             return bool(rows) and other.server == self.server
 
     def close(self) -> None:
+        self.is_closed = True
         with suppress(OSError):
             self.socket.shutdown(socket.SHUT_RDWR)
         with suppress(OSError, pymysql.Error):

@@ -118,6 +118,9 @@ class PacketBuffer:
             except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
                 pass
             finally:
+                if self._connection.is_closed:  # After its `shutdown`, a TLS socket returns ciphertext.
+                    self.end = first_end
+                    raise ConnectionAbortedError("the connection is closed")
                 socket.settimeout(timeout)
         return self.end - first_end
 

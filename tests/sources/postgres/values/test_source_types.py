@@ -136,6 +136,19 @@ def test_nondeterministic_collation_decides_equality_and_order(database, locale)
     assert_same_results(database, [*expressions, "trim(a) = 'Spring'", "a::text = b", 'a COLLATE "C" = b'])
 
 
+def test_collate_c_on_an_operand_without_a_collation_decides_the_comparison(database):
+    database.execute(
+        "CREATE COLLATION loose (provider = icu, locale = 'und-u-ks-level1', deterministic = false)"
+    )
+    load_pairs(database, "text COLLATE loose", TEXTS)
+    templates = [
+        *("a = {}", "{} <> a", "a < {}", "a IN ({})", "nullif(a, {})", "a LIKE {}"),
+        "a IS NOT NULL AND (a, 1) = ({}, 1)",
+        *("b = a || {}", "a = trim({})", "a = coalesce({}, '')", "a = CASE WHEN 'b' > {} THEN 'Spring' END"),
+    ]
+    assert_same_results(database, [item.format("""'Spring' COLLATE "C" """) for item in templates])
+
+
 @pytest.mark.parametrize("column_type", ["numeric", "quantity"])
 def test_plain_numeric_keeps_every_digit(database, column_type):
     load_pairs(database, column_type, NUMBERS)
