@@ -81,7 +81,7 @@ def test_two_phase_ddl_that_fails_does_not_move_columns(database, replica):
         pytest.skip("the setting is MariaDB's")
     database.execute("SET binlog_alter_two_phase = ON")
     with pytest.raises(pymysql.IntegrityError):
-        database.execute("ALTER TABLE items DROP unread, ADD unread int, ADD UNIQUE (amount)")
+        database.execute("ALTER TABLE items DROP unread, ADD unread int AFTER amount, ADD UNIQUE (amount)")
     database.execute("UPDATE items SET unread = 1")
     assert set(read_events(replica)[0]) == {"items"}
     assert_exact_after_backfill(database, replica)
