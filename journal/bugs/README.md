@@ -128,6 +128,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 ## mysql
 
 - [A column that was dropped and added again elsewhere shifted the captured ones](mysql/moved-column.md)
+- [MySQL and Iceberg: cases from other tools' bug reports](mysql/public-reports.md)
 - [MySQL: statements that the log reader misclassified](mysql/statements-in-comments.md)
 
 ## operations
