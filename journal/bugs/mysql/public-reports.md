@@ -1,6 +1,6 @@
 # MySQL and Iceberg: cases from other tools' bug reports
 
-The cases ran on MySQL 8.4, MariaDB 10.11 and a SQL catalog, through the connector interface. Each find has a control without the trigger, which passed.
+The cases ran on MySQL 8.4, MariaDB 10.11 and a SQL catalog, through the connector interface unless they name a pipeline. Each find has a control without the trigger, which passed.
 A report gave the topic of a case; it is not always the same bug.
 
 ## Finds
@@ -26,7 +26,7 @@ would close that window. But ids also change at each eviction from the table cac
 |---|---|
 | gh-ost 909 | Chunk bounds on `varbinary`, `uuid`, zero dates, and `char` or `varchar` in five other collations, with control characters and expansions |
 | Reading `filters.py` | Pre-filters on `uuid`, `zerofill`, `decimal(20,0) unsigned`, `decimal(38,30)`, `bit(1)`, enums in `latin1` or with digits or number 0, `timestamp(6)` and `ascii`, under a global time zone of +05:30 and `PAD_CHAR_TO_FULL_LENGTH` |
-| Reading `filters.py` | A pipeline with filters on zero dates under `null_on_error`, unsigned values, decimals, enums and timestamps, through a purged log and `verify`. Its planner may have chosen unfiltered scans |
+| Reading `filters.py` | A pipeline with filters on zero dates under `null_on_error`, unsigned values, decimals, enums and timestamps, through a purged log and `verify`. It ran with the default access and with `prefilter`, under which the decimal condition was not pushed. A column was added, moved, retyped or dropped between filtered chunks |
 | Reading `packets.py` | 16 streams without TLS that were killed or closed at random times in a backlog of 100 MB |
 | Reading `statements.py` | Followed DDL that copies a table with invalid dates, an invalid enum and an auto-increment of 0, in four SQL modes |
 | Reading `catalog.py` | A cascade into the base of a stored generated column. Both servers refuse the definition |
