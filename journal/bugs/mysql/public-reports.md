@@ -7,7 +7,7 @@ A report gave the topic of a case; it is not always the same bug.
 
 | Started from | Trigger | Result | Fix |
 |---|---|---|---|
-| Maxwell 452, 468 and 854: its stored schema differs from the server's | DDL under `sql_log_bin = 0` that keeps the types of the table map, also on a standby before a failover | The layout in the resume token stayed for good. A moved column or reordered enum gave wrong rows | The layouts are compared with the catalog at a session's start and every 10 s. After a failover, the first checkpoint waits for that |
+| Maxwell 452, 468 and 854: its stored schema differs from the server's | DDL under `sql_log_bin = 0` that keeps the types of the table map, also on a standby before a failover | The layout in the resume token stayed for good. A moved column or reordered enum gave wrong rows | The layouts are compared with the catalog at a session's start and every 10 s. That alone left wrong rows for 10 s, so every checkpoint after a table's rows now waits for a comparison too. It costs one query of `information_schema` for each batch with changes |
 | Debezium pull 201: enum numbers without a label | The same, with a new member | `ArrowIndexError`, or a set without that member | A layout mismatch, so a gap at once |
 | Canal 2785, Flink CDC 68, Debezium pull 7211: hidden columns | A generated invisible primary key, `show_gipk_in_create_table_and_information_schema = OFF`, and a unique index | A gap at each write. With a functional index too, all columns were shifted | The session sets that variable to `ON` |
 | Reading `statements.py` | MariaDB's `binlog_alter_two_phase`, and `DROP a, ADD a int, ADD UNIQUE (b)` that fails | The statement is logged at its start and at its rollback. It was applied, and shifted the columns | The GTID event's flags mark such a statement, and it is a gap if it edits columns |

@@ -50,7 +50,6 @@ def test_unlogged_ddl_is_a_gap(database, replica, monkeypatch, clause, restarts)
     assert_exact_after_backfill(database, replica)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the catalog is compared only periodically")
 def test_unlogged_ddl_is_a_gap_before_its_first_row(database, replica, monkeypatch):
     monkeypatch.setattr(layouts, "_SETTINGS_INTERVAL", 3600)
     alter_without_logging(database, "MODIFY status enum('b', 'a')")

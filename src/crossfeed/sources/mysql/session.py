@@ -55,6 +55,7 @@ class MySqlSession(SourceSession):
         )
         self._checkpoint = request.checkpoint
         self._held: tuple[LogBatch, CommitBarrier] | None = None
+        self._uncompared_names: set[str] = set()
         try:
             self._open_log(request)
         except BaseException:
@@ -165,8 +166,10 @@ class MySqlSession(SourceSession):
         is_reached = boundary.position.offset >= self._min_offset
         if log.open_byte_count >= MAX_BATCH_SIZE and not (is_reached and has_advanced and log.is_at_boundary):
             log.release_open_rows()
-        if not is_reached or not log.is_at_boundary:
-            return LogBatch(log.take_changes(), None)
+        changes = log.take_changes()
+        self._uncompared_names |= changes.keys()
+        if not is_reached or not log.is_at_boundary or not self._confirm_layouts():
+            return LogBatch(changes, None)
         if log.gaps and not has_advanced:  # A gap in one table needs a new offset.
             raise LogGapError(*next(iter(log.gaps.values())).split("\nHint: ", 1))
         gaps = self._skipped_tables | log.gaps if has_advanced and self._checkpoint else {}
@@ -177,7 +180,15 @@ class MySqlSession(SourceSession):
             server.server_id, server.is_mariadb, server.database, boundary, gtid_text, log.get_states()
         )
         checkpoint = Checkpoint(Position(*offset, str(boundary.position)), msgspec.msgpack.encode(token))
-        return LogBatch(log.take_changes(), checkpoint, table_gaps=gaps, table_errors=dict(log.problems))
+        return LogBatch(changes, checkpoint, table_gaps=gaps, table_errors=dict(log.problems))
+
+    def _confirm_layouts(self) -> bool:
+        """Return false while unlogged DDL may have preceded a row that was read since the last checkpoint."""
+        self._layouts.start_comparisons(self._uncompared_names)
+        if self._layouts.is_comparing(self._uncompared_names):
+            return False
+        self._uncompared_names.clear()
+        return True
 
     def _release_batch(self, batch: LogBatch) -> LogBatch:
         self._checkpoint = batch.checkpoint or self._checkpoint

@@ -1,12 +1,14 @@
 """The readings of the catalog that give tables their layouts. `table_log` has the argument.
 
 DDL under `sql_log_bin = 0`, as in a rolling schema change, is not in the log. So the layouts in use are
-compared with the catalog periodically. A difference may also come from DDL that the log has not reached yet,
-so it counts only if it remains at the head of a reading.
+compared with the catalog periodically, and before a checkpoint covers rows that they have decoded. A
+difference may also come from DDL that the log has not reached yet, so it counts only if it remains at the
+head of a reading.
 """
 
 import math
 import time
+from collections.abc import Set
 from contextlib import suppress
 
 from crossfeed.model.errors import ConfigError, TableLockedError
@@ -46,6 +48,9 @@ class LayoutLoader:
     def comparison_offset(self) -> int:
         """The offset at which all pending comparisons with the catalog are complete."""
         return max((offset for offset, _ in self._comparisons.values()), default=0)
+
+    def is_comparing(self, table_names: Set[str]) -> bool:
+        return not table_names.isdisjoint(self._comparisons)
 
     def read_first_layouts(self) -> int:
         """Read those of new tables and new columns. Return the offset from which they are all in use."""
@@ -94,18 +99,21 @@ class LayoutLoader:
                 self._log.remove_layout(
                     name, f"{label} no longer logs the foreign key actions of table {name!r}"
                 )
-        self._start_comparisons()
+        self.start_comparisons(self._log.layouts.keys())
         self._settings_checked_at = time.monotonic()
 
-    def _start_comparisons(self) -> None:
-        if not (names := self._log.layouts.keys() - self._comparisons.keys()):
+    def start_comparisons(self, table_names: Set[str]) -> None:
+        """A comparison stays pending only for a table that differs from its layout."""
+        if not (names := (self._log.layouts.keys() & table_names) - self._comparisons.keys()):
             return
         with self._pool.acquire() as connection:
             tables = fetch_columns(connection, names)
         for name in names & tables.keys():
             if not self._log.layouts[name].has_columns(tables[name]):
                 with suppress(ConfigError, TableLockedError):  # The log may still precede the cause.
-                    self._comparisons[name] = self._fetch_reading(name)
+                    head_offset, actual = self._fetch_reading(name)
+                    if not self._log.layouts[name].has_columns(actual.columns):
+                        self._comparisons[name] = head_offset, actual
 
     def _complete_comparisons(self, offset: int) -> None:
         for name, (head_offset, actual) in list(self._comparisons.items()):
