@@ -8,6 +8,7 @@ A report gave the topic of a case; it is not always the same bug.
 | Started from | Trigger | Result | Fix |
 |---|---|---|---|
 | Maxwell 452, 468 and 854: its stored schema differs from the server's | DDL under `sql_log_bin = 0` that keeps the types of the table map, also on a standby before a failover | The layout in the resume token stayed for good. A moved column or reordered enum gave wrong rows | The layouts are compared with the catalog at a session's start and every 10 s. That alone left wrong rows for 10 s, so every checkpoint after a table's rows now waits for a comparison too. It costs one query of `information_schema` for each batch with changes |
+| Reading `layouts.py` | Unlogged DDL that widens or drops the primary key, or after which the table is locked | Only columns were compared, and a reading that failed counted as equal. So rows were missing for good, or a checkpoint covered a wrong one | The declared key is compared too, and a failed reading holds the checkpoint. With a logged `ALTER` after every tenth update, 22 to 24 of 24 batches still had one |
 | Debezium pull 201: enum numbers without a label | The same, with a new member | `ArrowIndexError`, or a set without that member | A layout mismatch, so a gap at once |
 | Canal 2785, Flink CDC 68, Debezium pull 7211: hidden columns | A generated invisible primary key, `show_gipk_in_create_table_and_information_schema = OFF`, and a unique index | A gap at each write. With a functional index too, all columns were shifted | The session sets that variable to `ON` |
 | Reading `statements.py` | MariaDB's `binlog_alter_two_phase`, and `DROP a, ADD a int, ADD UNIQUE (b)` that fails | The statement is logged at its start and at its rollback. It was applied, and shifted the columns | The GTID event's flags mark such a statement, and it is a gap if it edits columns |
@@ -17,8 +18,7 @@ A report gave the topic of a case; it is not always the same bug.
 | Cuts during background receiving | Another thread closes a TLS session | Python's `shutdown` ends decryption, so the reader parsed ciphertext and reported a gap | Bytes received after `close` has begun are discarded |
 | Trino pull 27837: default values | An Iceberg default of a nanosecond timestamp, list, map or struct | PyIceberg's `TypeError` left the session, for all tables | An error of that table. It still cannot be read |
 
-Unlogged DDL on the same server can still give wrong rows until the next comparison. A table map's id changes with any DDL, so holding the checkpoint at each new id
-would close that window. But ids also change at each eviction from the table cache, and the hold would last until the head of a backlog. That was not built.
+Holding the checkpoint at each new id of a table map would need no query. But ids also change at each eviction from the table cache, and the hold would last until the head of a backlog. That was not built.
 
 ## Without a find
 

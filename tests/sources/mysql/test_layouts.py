@@ -57,6 +57,25 @@ def test_unlogged_ddl_is_a_gap_before_its_first_row(database, replica, monkeypat
     assert set(read_events(replica)[0]) == {"items"}
 
 
+@pytest.mark.parametrize("clause", ["DROP PRIMARY KEY", "DROP PRIMARY KEY, ADD PRIMARY KEY (id, unread)"])
+def test_unlogged_change_of_the_primary_key_is_a_gap(database, replica, clause):
+    alter_without_logging(database, clause)
+    database.execute("INSERT INTO items VALUES (5, 1, 7, 'b', '')")
+    gaps, errors = read_events(replica)
+    assert set(gaps) == {"items"}
+    assert "primary key" in errors["items"]
+
+
+def test_no_checkpoint_covers_a_row_after_unlogged_ddl_while_its_table_is_locked(database, replica):
+    alter_without_logging(database, "MODIFY status enum('b', 'a')")
+    database.execute(INSERTION, "LOCK TABLES items WRITE")
+    while not (batch := replica.session.read_log(0.02)).changes:
+        pass
+    database.execute("UNLOCK TABLES")
+    assert batch.checkpoint is None
+    assert set(read_events(replica)[0]) == {"items"}
+
+
 def test_unlogged_ddl_is_a_gap_while_the_log_is_idle(database, replica):
     alter_without_logging(database, "MODIFY amount int FIRST")
     replica.reopen()

@@ -52,8 +52,13 @@ class TableLayout(msgspec.Struct, frozen=True):
         assert isinstance(column_type, ColumnType)
         return column_type
 
-    def has_columns(self, columns: Mapping[str, ColumnType | str]) -> bool:
-        """Return whether `columns` has the same names in the same order, and the same readable types."""
+    def has_columns(self, columns: Mapping[str, ColumnType | str], key_names: Collection[str]) -> bool:
+        """Return whether `columns` has the same names in the same order, and the same readable types.
+
+        `key_names` counts only for a declared primary key: the server may prefer another unique index.
+        """
+        if self.key_index_name == "PRIMARY" and set(key_names) != set(self.primary_key):
+            return False
         return list(self.columns) == list(columns) and all(
             isinstance(item, str) or item == columns[name] for name, item in self.columns.items()
         )
@@ -132,16 +137,20 @@ def fetch_layout(connection: Connection, table_name: str, logs_cascades: bool) -
 
 def fetch_columns(
     connection: Connection, table_names: Collection[str]
-) -> dict[str, dict[str, ColumnType | str]]:
-    """Return `TableLayout.columns` by table name, with one query and without a position in the log."""
-    tables: dict[str, dict[str, ColumnType | str]] = {}
+) -> dict[str, tuple[dict[str, ColumnType | str], list[str]]]:
+    """Return each table's `TableLayout.columns` and key columns, with one query and without a log position."""
+    tables: dict[str, tuple[dict[str, ColumnType | str], list[str]]] = {}
     for row in connection.query(
-        "SELECT table_name, column_name, column_type, collation_name, extra FROM information_schema.columns "
+        "SELECT table_name, column_name, column_key, column_type, collation_name, extra "
+        "FROM information_schema.columns "
         f"WHERE table_schema = database() AND table_name IN ({', '.join(map(quote_text, table_names))}) "
         "ORDER BY ordinal_position"
     ):
-        table_name, name, *definition = (_decode_text(value or "") for value in row)
-        tables.setdefault(table_name, {})[name] = _resolve_column(*definition)
+        table_name, name, key_kind, *definition = (_decode_text(value or "") for value in row)
+        columns, key_names = tables.setdefault(table_name, ({}, []))
+        columns[name] = _resolve_column(*definition)
+        if key_kind == "PRI":
+            key_names.append(name)
     return tables
 
 

@@ -184,8 +184,7 @@ class MySqlSession(SourceSession):
 
     def _confirm_layouts(self) -> bool:
         """Return false while unlogged DDL may have preceded a row that was read since the last checkpoint."""
-        self._layouts.start_comparisons(self._uncompared_names)
-        if self._layouts.is_comparing(self._uncompared_names):
+        if not self._layouts.confirm_layouts(self._uncompared_names):
             return False
         self._uncompared_names.clear()
         return True

@@ -9,7 +9,6 @@ head of a reading.
 import math
 import time
 from collections.abc import Set
-from contextlib import suppress
 
 from crossfeed.model.errors import ConfigError, TableLockedError
 from crossfeed.sources.mysql.catalog import (
@@ -34,7 +33,7 @@ class LayoutLoader:
     def __init__(self, pool: ConnectionPool, log: TableLog) -> None:
         self._pool, self._log = pool, log
         self._readings: dict[str, tuple[int, TableLayout]] = {}
-        self._comparisons: dict[str, tuple[int, TableLayout]] = {}
+        self._comparisons: dict[str, tuple[int, TableLayout | None]] = {}  # None: it cannot be captured.
         self._failed_at: dict[str, float] = {}
         self._settings_checked_at = -math.inf
         self._settings_problem = ""
@@ -48,9 +47,6 @@ class LayoutLoader:
     def comparison_offset(self) -> int:
         """The offset at which all pending comparisons with the catalog are complete."""
         return max((offset for offset, _ in self._comparisons.values()), default=0)
-
-    def is_comparing(self, table_names: Set[str]) -> bool:
-        return not table_names.isdisjoint(self._comparisons)
 
     def read_first_layouts(self) -> int:
         """Read those of new tables and new columns. Return the offset from which they are all in use."""
@@ -99,27 +95,41 @@ class LayoutLoader:
                 self._log.remove_layout(
                     name, f"{label} no longer logs the foreign key actions of table {name!r}"
                 )
-        self.start_comparisons(self._log.layouts.keys())
+        self.confirm_layouts(self._log.layouts.keys())
         self._settings_checked_at = time.monotonic()
 
-    def start_comparisons(self, table_names: Set[str]) -> None:
-        """A comparison stays pending only for a table that differs from its layout."""
+    def confirm_layouts(self, table_names: Set[str]) -> bool:
+        """Return whether no table differs from its layout. Start a comparison for each one that does."""
+        is_confirmed = table_names.isdisjoint(self._comparisons)
         if not (names := (self._log.layouts.keys() & table_names) - self._comparisons.keys()):
-            return
+            return is_confirmed
         with self._pool.acquire() as connection:
             tables = fetch_columns(connection, names)
-        for name in names & tables.keys():
-            if not self._log.layouts[name].has_columns(tables[name]):
-                with suppress(ConfigError, TableLockedError):  # The log may still precede the cause.
-                    head_offset, actual = self._fetch_reading(name)
-                    if not self._log.layouts[name].has_columns(actual.columns):
-                        self._comparisons[name] = head_offset, actual
+        for name in names:
+            if name not in tables or not self._log.layouts[name].has_columns(*tables[name]):
+                is_confirmed &= self._confirm_under_lock(name)
+        return is_confirmed
+
+    def _confirm_under_lock(self, name: str) -> bool:
+        try:
+            head_offset, actual = self._fetch_reading(name)
+        except TableLockedError:
+            return False
+        except ConfigError:
+            with self._pool.acquire() as connection:
+                self._comparisons[name] = fetch_head(connection).offset, None
+            return False
+        if self._log.layouts[name].has_columns(actual.columns, actual.primary_key):
+            return True
+        self._comparisons[name] = head_offset, actual
+        return False
 
     def _complete_comparisons(self, offset: int) -> None:
         for name, (head_offset, actual) in list(self._comparisons.items()):
             if head_offset <= offset:
                 del self._comparisons[name]
-                if (layout := self._log.layouts.get(name)) and not layout.has_columns(actual.columns):
+                layout = self._log.layouts.get(name)
+                if layout and not (actual and layout.has_columns(actual.columns, actual.primary_key)):
                     cause = "was altered by DDL that is not in the binary log (sql_log_bin)"
                     self._log.remove_layout(name, f"{self._pool.context.label}: table {name!r} {cause}")
 
