@@ -134,6 +134,8 @@ class ExpressionRewriter:
             term = Term(replace_operands(node, operands), is_varchar=_returns_varchar(name, operands))
             return _propagate_collate_c(builder, node, operands, term)
         self.has_source_types = True
+        if name in ("COMPARE_IN", "COMPARE_NOT_IN"):
+            operands[1:] = _share_collate_c(operands[1:])
         operands = _apply_collate_c(operands)
         if search_operands := map_searches.rewrite_search_operands(builder, name, operands):
             operands = search_operands
@@ -227,8 +229,20 @@ def _is_collate_c(node: Node) -> bool:
 
 
 def _propagate_collate_c(builder: TermBuilder, node: Node, operands: list[Term], result: Term) -> Term:
-    inherits = any(term.has_collate_c for term in operands) and builder.find_type(result) == "VARCHAR"
+    has_collate_c = any(term.has_collate_c or term.source_type == BINARY_COLLATION for term in operands)
+    inherits = has_collate_c and builder.find_type(result) in ("VARCHAR", "VARCHAR[]")
     return replace(result, has_collate_c=inherits or _is_collate_c(node))
+
+
+def _share_collate_c(items: list[Term]) -> list[Term]:
+    """PostgreSQL compares the constants of an `IN` list as one array, which has one collation."""
+
+    def is_constant(term: Term) -> bool:
+        return not any("column_names" in node for node in iterate_nodes(term.node))
+
+    if not any(term.has_collate_c and is_constant(term) for term in items):
+        return items
+    return [replace(term, has_collate_c=True) if is_constant(term) else term for term in items]
 
 
 def _apply_collate_c(operands: Sequence[Term]) -> list[Term]:

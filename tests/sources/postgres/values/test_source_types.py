@@ -145,8 +145,11 @@ def test_collate_c_on_an_operand_without_a_collation_decides_the_comparison(data
         *("a = {}", "{} <> a", "a < {}", "a IN ({})", "nullif(a, {})", "a LIKE {}"),
         "a IS NOT NULL AND (a, 1) = ({}, 1)",
         *("b = a || {}", "a = trim({})", "a = coalesce({}, '')", "a = CASE WHEN 'b' > {} THEN 'Spring' END"),
+        *("a IN ('ETE', {})", "a NOT IN ({}, upper('ete'), b)", "a = (ARRAY[{}])[1]"),
+        *("a = nullif({}, '')", "a = greatest({}, '')", "a = array_to_string(ARRAY[{}], '')"),
     ]
-    assert_same_results(database, [item.format("""'Spring' COLLATE "C" """) for item in templates])
+    operands = ["""'Spring' COLLATE "C" """, """coalesce(b, '') COLLATE "C" """]
+    assert_same_results(database, [item.format(operand) for item in templates for operand in operands])
 
 
 @pytest.mark.parametrize("column_type", ["numeric", "quantity"])
