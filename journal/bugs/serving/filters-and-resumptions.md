@@ -12,6 +12,7 @@ Found by reading the code of definitions, subscriptions and row filters, and the
 | The filter `NOT hidden` on a text column failed with "Could not convert string 'secret' to BOOL", which quotes a hidden row | A filter of one column and no literal was taken for one that cannot fail, and got no `TRY` | Only a column that is the operand of a comparison with literals counts |
 | The filter `amount < '5'` on a plain `numeric` showed a row with 10.4, and so did `amount = 10`. On a `char(3)`, `code <> 'b  '` showed `b` | Both are stored as text, which the filter compared, or rounded to the literal's type. Only `citext` was refused | Denied, unless the `numeric` is cast and the strings have no padding |
 | The filter `city <> 'B'` on a case-insensitive column showed `b`, and `host < '10.0.0.91'` an `inet` by its text | Filters compare bytes | Denied, except for an `=` or `IN` that nothing negates, which can only show fewer rows. Denying every use would refuse the usual filter on MySQL's default collation |
+| The filter `level <= 'internal'` on an enum of `public`, `internal` and `confidential` showed `confidential` | Labels compared as text, while a query sorts them as declared | Denied, unless the enum is cast |
 | `crossfeed drop --view` said that it had dropped a view of `CREATE MATERIALIZED VIEW`, which the next start built again | The command knew only the file's views | It loads the view again, as one that is still in the file, and says so |
 
 ## Options that lost

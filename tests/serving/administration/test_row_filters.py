@@ -196,11 +196,13 @@ def test_filter_never_compares_another_type_as_text(tmp_path):
         *("rtrim(padded) <> 'b'", "amount IS NULL OR TRY_CAST(amount AS DOUBLE) < 5"),
         *("city = 'a'", "city IN ('a', 'c') OR host IS NULL", "lower(city) <> 'b'", "host = '10.0.0.9'"),
         *("host::VARCHAR LIKE '%.9'", "(data -> 'k') ->> '$' <> '2'", "data ->> 'k' = '1'"),
+        *("level <> 'confidential'", "level IN ('public', 'internal') OR code > 'x'", "level::VARCHAR > 'd'"),
     ]
     denied = [
         *("amount < '5'", "amount <> '10.40'", "amount = 10", "(coalesce(amount, '0') < '5')::INTEGER = 1"),
         *("amount::DOUBLE < 0 OR amount < '5'", "code <> 'b  '", "padded <> 'b'", "name <> 'B'"),
         *("city <> 'B'", "NOT (city = 'B')", "city NOT IN ('B')", "city NOT LIKE 'B%'", "trim(city) <> 'B'"),
+        *("level <= 'internal'", "level NOT BETWEEN 'internal' AND 'z'", "least(level, 'internal') = level"),
         *(
             "(city = 'B') IS NOT TRUE",
             "host < '10.0.0.91'",
@@ -215,12 +217,13 @@ def test_filter_never_compares_another_type_as_text(tmp_path):
         "name": SourceType("citext"),
         "city": SourceType("collated", "und-u-ks-level2"),
         "host": SourceType("other", "inet"),
+        "level": SourceType("enum", "level", ("public", "internal", "confidential")),
     }
     columns = [Column(name, "VARCHAR", source_type) for name, source_type in source_types.items()]
     columns.append(Column("data", "JSON"))
     _, rows = compute_view_rows(
-        """FROM (VALUES ('1.5', 'a', 'a ', 'a', 'a', '10.0.0.9', '{"k": 1}'),
-            ('10.4', 'b', 'b  ', 'b', 'b', '10.0.0.10', '{"k": 2}'))"""
+        """FROM (VALUES ('1.5', 'a', 'a ', 'a', 'a', '10.0.0.9', 'public', '{"k": 1}'),
+            ('10.4', 'b', 'b  ', 'b', 'b', '10.0.0.10', 'confidential', '{"k": 2}'))"""
     )
     users = {
         f"user{index}": UserConfig(password="x", row_filters={"sales": text})

@@ -34,6 +34,10 @@ from crossfeed.serving.store.view_state import ViewState, ViewStates
 _PLAIN_CLASSES = {"BETWEEN", "COLUMN_REF", "COMPARISON", "CONJUNCTION", "CONSTANT"}
 _NULL_TESTS = {"OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL"}
 _PLAIN_OPERATORS = {"COMPARE_IN", "COMPARE_NOT_IN", "OPERATOR_NOT", *_NULL_TESTS}
+_ORDERINGS = {
+    *("COMPARE_LESSTHAN", "COMPARE_LESSTHANOREQUALTO", "COMPARE_GREATERTHAN", "COMPARE_GREATERTHANOREQUALTO"),
+    *("COMPARE_BETWEEN", "COMPARE_NOT_BETWEEN", "greatest", "least"),
+}
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -156,8 +160,14 @@ def _check_text_comparisons(nodes: list[syntax.Node], column: Column) -> None:
 
         return any(map(is_column, syntax.walk_tree(root, is_safe)))
 
-    if source_type.kind == "numeric" and is_read_as_text(lambda node: node.get("class") == "CAST"):
-        raise ValueError("it reads a numeric column that is stored as text; cast that column to a DECIMAL")
+    def is_cast(node: syntax.Node) -> bool:
+        return node.get("class") == "CAST"
+
+    if source_type.kind == "numeric" and is_read_as_text(is_cast):
+        raise ValueError("it reads a numeric column that is stored as text; cast that column to DECIMAL(p,s)")
+    orderings = (node for node in nodes if {node["type"], syntax.get_function_name(node)} & _ORDERINGS)
+    if source_type.kind == "enum" and any(is_read_as_text(is_cast, node) for node in orderings):
+        raise ValueError("it orders an enum column by the text of its labels; list the labels with IN")
     if source_type.is_padded and is_read_as_text(lambda node: syntax.get_function_name(node) == "rtrim"):
         raise ValueError("it reads a char column that is stored with padding; apply rtrim() to that column")
     if source_type.kind == "char" and any(text.endswith(" '") for text in _list_literals(nodes)):
