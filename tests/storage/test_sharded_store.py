@@ -1,4 +1,5 @@
 import threading
+import zlib
 from unittest.mock import Mock
 
 import msgspec
@@ -167,6 +168,17 @@ def test_copies_of_all_captures_are_listed_and_readable(buckets):
         RecordCopier(store, f"captures/erp/{shard}").write_copy(1, msgspec.defstruct("Record", [])())
     copies = list_record_copies(store, "captures/")
     assert len([store.get(copy.name) for [copy] in copies.values()]) == 8
+
+
+def test_record_copies_in_the_bucket_of_their_whole_name_stay_readable(buckets):
+    """Earlier builds wrote them there, and a restore skips a copy that it cannot read."""
+    names = [f"records/captures/erp/4/1-{number}" for number in range(20)]
+    for name in names:
+        buckets[zlib.crc32(name.encode()) % len(buckets)].put(name, b"record")
+    store = ShardedObjectStore(buckets)
+    assert [store.get(name) for name in names] == [b"record"] * 20
+    with pytest.raises(ObjectNotFoundError):
+        store.get("records/captures/erp/4/2-1")
 
 
 def test_probe_spares_the_other_buckets_while_one_is_waited_for():

@@ -48,7 +48,7 @@ each of which waits for the slowest of 53 machines. The coordinator has no singl
 
 1. **Planning took 160 s**, nearly all of it the coordinator's CPU time. Each view checked the prerequisites of every shard again: 8,120 checks. That cause is from reading the code. *Changed:* columns that have passed are not checked again.
 2. **The backfill stalled for about a minute.** One bucket was saturated, probably by 170 nodes that read the same dimension. Idle MongoDB captures wrote their record copies to all buckets in turn, with no second bucket, so each soon met that one.
-   It then probed all 83 buckets, again and again. *Changed:* a capture's copies are in its own two buckets, and a probe goes only to the buckets that seem to fail. An earlier copy in another bucket is listed but not found, so start each capture once before a restore.
+   It then probed all 83 buckets, again and again. *Changed:* a capture's copies are in its own two buckets, and a probe goes only to the buckets that seem to fail. A restore still reads an earlier copy from its old bucket.
 3. **Queries slowed from 0.3 s to about 1 s** at the median as the rows doubled. Each goes to all 32 shards, and waits for the slowest.
 
 Neither change has been measured at this size. Neither would lower the lag under load, so the run was not repeated.

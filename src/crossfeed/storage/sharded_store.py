@@ -84,7 +84,13 @@ class ShardedObjectStore(ObjectStore):
         stores = self._list_stores(name)
         if len(stores) == 1:
             return stores[0].get(name, offset, size)
-        return self._reads.send_request(lambda store: store.get(name, offset, size), stores, size or 0)
+        try:
+            return self._reads.send_request(lambda store: store.get(name, offset, size), stores, size or 0)
+        except ObjectNotFoundError:
+            if not name.startswith(_RECORD_COPY_PREFIX):
+                raise
+        # Earlier builds chose the bucket of a capture's record copy by its whole name.
+        return self._stores[zlib.crc32(name.encode()) % len(self._stores)].get(name, offset, size)
 
     def list_names(self, prefix: str) -> list[str]:
         stores = self._stores if _hash_capture_name(prefix) is None else self._list_stores(prefix)
