@@ -136,7 +136,8 @@ class ExpressionRewriter:
         self.has_source_types = True
         if name in ("COMPARE_IN", "COMPARE_NOT_IN"):
             operands[1:] = _share_collate_c(operands[1:])
-        operands = _apply_collate_c(operands)
+        is_formatter = name in _FORMATTERS or (name == "concat" and not any(t.is_list for t in operands))
+        operands = operands if is_formatter else _apply_collate_c(builder, operands)
         if search_operands := map_searches.rewrite_search_operands(builder, name, operands):
             operands = search_operands
         else:
@@ -145,9 +146,13 @@ class ExpressionRewriter:
         operands = list(map(nesting.erase_nested_type, operands))
         if name == "ARRAY_CONSTRUCTOR":
             node = builder.build_term(f"[{format_parameters(len(operands))}]", *operands).node
-        if name in _FORMATTERS or (name == "concat" and not any(term.is_list for term in operands)):
+        if is_formatter:
             start = _FORMATTERS.get(name, 0)
-            operands[start:] = [convert_to_output_text(builder, term) for term in operands[start:]]
+            operands[start:] = [
+                replace(convert_to_output_text(builder, term), has_collate_c=term.has_collate_c)
+                for term in operands[start:]
+            ]
+            operands = _apply_collate_c(builder, operands)
         if name in json_numbers.CONSTRUCTORS:
             operands = [
                 replace(builder.build_term("CAST($1 AS JSON)", term), reads_json=True)
@@ -168,7 +173,9 @@ class ExpressionRewriter:
             result = nesting.assign_source_type(result, nested_type, builder.find_type(result))
         reads_json = any(term.reads_json for term in operands)
         result = replace(result, reads_json=reads_json, is_varchar=_returns_varchar(name, operands))
-        return result if result.source_type else _propagate_collate_c(builder, node, operands, result)
+        return (
+            _propagate_collate_c(builder, node, operands, result) if result.kind in ("", "char") else result
+        )
 
     def _rewrite_reference(self, node: Node, builder: TermBuilder) -> Term:
         names = node["column_names"]
@@ -220,7 +227,8 @@ class ExpressionRewriter:
         self.has_source_types |= any(term.source_type for row in fields for term in row)
         nesting.check_comparison(itertools.chain(*fields), is_ordered)
         fields = [list(map(nesting.erase_nested_type, row)) for row in fields]
-        keys = [build_keys(builder, _apply_collate_c(item), is_ordered) for item in zip(*fields, strict=True)]
+        columns = [_apply_collate_c(builder, column) for column in zip(*fields, strict=True)]
+        keys = [build_keys(builder, column, is_ordered) for column in columns]
         return [Term(replace_operands(row, [key[index] for key in keys])) for index, row in enumerate(rows)]
 
 
@@ -245,11 +253,13 @@ def _share_collate_c(items: list[Term]) -> list[Term]:
     return [replace(term, has_collate_c=True) if is_constant(term) else term for term in items]
 
 
-def _apply_collate_c(operands: Sequence[Term]) -> list[Term]:
+def _apply_collate_c(builder: TermBuilder, operands: Sequence[Term]) -> list[Term]:
     """`COLLATE "C"` decides over the collation of another operand, but not over a type such as `citext`."""
     has_collation = any(term.kind == "collated" for term in operands)
     return [
-        replace(term, source_type=BINARY_COLLATION) if has_collation and term.has_collate_c else term
+        replace(strip_padding(builder, term), source_type=BINARY_COLLATION)
+        if has_collation and term.has_collate_c
+        else term
         for term in operands
     ]
 
@@ -379,6 +389,8 @@ def _rewrite_text_function(builder: TermBuilder, node: Node, operands: list[Term
     name, first_type = get_operator_name(node), operands[0].source_type
     first, operands = operands[0], [strip_padding(builder, term) for term in operands]
     unchanged = Term(replace_operands(node, operands))
+    if name == "COLLATE" and first.kind == "char" and _is_collate_c(node):
+        return first
     if name == "COLLATE":
         text = builder.build_term("CAST($1 AS VARCHAR)", *operands, source_type=BINARY_COLLATION)
         return text if _is_collate_c(node) else unchanged

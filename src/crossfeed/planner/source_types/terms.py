@@ -22,7 +22,7 @@ class Term:
     Attributes:
         source_type: That of the value or, if `is_list`, of its elements.
         is_varchar: Whether it is a PostgreSQL `varchar`, which compares with `char(n)` as one.
-        has_collate_c: Whether it is text without a source type to which `COLLATE "C"` applies.
+        has_collate_c: Whether it is a `char`, or text without a source type, to which `COLLATE "C"` applies.
         reads_json: Whether it depends on a JSON column.
         json_forms: If it is the result of a JSON function: the original expression, and the one that
             returns the result with its numbers still quoted.

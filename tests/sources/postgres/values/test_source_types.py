@@ -152,6 +152,24 @@ def test_collate_c_on_an_operand_without_a_collation_decides_the_comparison(data
     assert_same_results(database, [item.format(operand) for item in templates for operand in operands])
 
 
+@pytest.mark.parametrize("column_type", ["char(8)", "bpchar"])
+def test_collate_c_keeps_the_padding_of_a_char(database, column_type):
+    database.execute(
+        "CREATE COLLATION loose (provider = icu, locale = 'und-u-ks-level1', deterministic = false)"
+    )
+    load_pairs(database, column_type, ["a", "A", "a "], "text COLLATE loose")
+    templates = [
+        "concat({}, '.')",
+        "{} = 'a '",
+        "{} LIKE 'a'",
+        "b = {}",
+        "b = coalesce({}, '')",
+        "b = trim({})",
+    ]
+    templates.append("concat(b, {}) IN ('aa', 'aa       ')")
+    assert_same_results(database, [item.format('a COLLATE "C"') for item in templates])
+
+
 @pytest.mark.parametrize("column_type", ["numeric", "quantity"])
 def test_plain_numeric_keeps_every_digit(database, column_type):
     load_pairs(database, column_type, NUMBERS)
