@@ -138,7 +138,7 @@ def fetch_layout(connection: Connection, table_name: str, logs_cascades: bool) -
 def fetch_columns(
     connection: Connection, table_names: Collection[str]
 ) -> dict[str, tuple[dict[str, ColumnType | str], list[str]]]:
-    """Return each table's `TableLayout.columns` and key columns, with one query and without a log position."""
+    """Return each table's `TableLayout.columns` and key columns, with one query and no log position."""
     tables: dict[str, tuple[dict[str, ColumnType | str], list[str]]] = {}
     for row in connection.query(
         "SELECT table_name, column_name, column_key, column_type, collation_name, extra "
