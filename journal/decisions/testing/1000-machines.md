@@ -27,7 +27,7 @@ One run of `500-machines` at commit ad5bb611: 625 cores for 35 minutes, 360 core
 The data needed 53 ranges, so 24 of the 130 workers were spares, and 400 would have had 294. The lost workers were drawn from all 130.
 
 Two things touched the run. The coordinator and one query node were profiled for 15 s and 8 s. At about second 580, query nodes got swap, since one had 234 MB left of 4 GB.
-The Delta Lake proxy refused two requests. Its limit of eight at once is shared by two shards, each with a budget of its own.
+The slowest writer of orders fell up to 19 s behind its schedule, but all changes were made within the load's time. The Delta Lake proxy refused two requests. Its limit of eight at once is shared by two shards, each with a budget of its own.
 
 ## Where the time goes
 
@@ -62,4 +62,4 @@ Neither change has been measured at this size. Neither would lower the lag under
 ## Wrong guesses
 
 - That the coordinator would fall behind 406 shards and 20 views. It was close, but kept up.
-- That the workers' loss would give the maximum. The versions stopped for only 3.4 s, and the same lag came later without any fault, beside a tier change.
+- That the workers' loss would give the maximum. The versions stopped for only 3.4 s, and the same lag came later beside a tier change, 20 s after the swap was added.
