@@ -170,6 +170,7 @@ Each has the problem, the options, their figures and the choice.
 - [The promises, and the histories that check them](testing/promises-and-histories.md)
 - [One scenario runner](testing/scenario-runner.md)
 - [Faults on separate machines](testing/separate-machines.md) *(superseded in part)*
+- [A team's workflow, from the manual alone](testing/team-workflow-from-the-manual.md)
 - [Levels and order of the tests](testing/test-levels.md)
 - [Intermittent test failures](testing/test-reliability.md)
 - [Test servers and the fault proxy](testing/test-servers.md)
