@@ -19,7 +19,11 @@ them again from the brief and the manual, and recorded histories of commit 05828
 | Brief | No reload, and little egress for a recovery | `no_reload`, with analysts |
 | Brief | 300 analysts get answers | `availability`, with analysts |
 | README | Analysts' queries never reach a source | None. `query_limits` only bounds the requests |
-| README | The same for MySQL and Iceberg; for ClickHouse | All of them with `--order-store` and `--rate-store`, not run here; none |
+| README | The same for MySQL and Iceberg; for ClickHouse | All of them with `--order-store` and `--rate-store`, in the second pass; none |
+| README | One machine needs no other server | None. Every history here is of a cluster |
+| Guarantees | A transaction is not served before its source shows it | None. The oracle has the writers' commits, not the time at which a source shows them |
+| Guarantees | `verify` finds a change that its source did not log, and unlogged MySQL DDL of the columns or the key causes a repair | None |
+| Guarantees | A gateway that cannot confirm its version returns an error | `monotonic_reads`, under partitions and pauses of gateways and etcd |
 | Guarantees | `lag_seconds` is an upper bound, and `fresh` means under 10 s | `true_lag` |
 | Guarantees | `wait_for` never returns early | `wait_for`, with analysts |
 | Guarantees | The sources' logs are released | `log_release`, for PostgreSQL only |
@@ -57,6 +61,7 @@ One 32-core machine was shared with other work, so each run had 100,000 orders a
 | The same with four MinIO nodes | MinIO's 7 | 22 to 105; 10% | Passed, with at most 17.3 s |
 | `--subscribers --define-views --group`, with query nodes and 50,000 orders | 18 | 22 to 105; 10% | **Failed** `definitions`, which was [a bug](../../bugs/serving/new-view-unknown-to-another-gateway.md). 98 resumptions were exact |
 | The same after the fix | 18 | 17 to 115; 17% | **Failed** `durability`, because a final sample got the error 40001 below. 103 resumptions and 73 statements kept their promises |
+| The same with the definer ending first, at 355b83ea | 18 | Not recorded | Passed, with 216 samples, 96 resumptions and 107 statements |
 | `--phase backfill`, with 1.1M orders; with 100,000 | 1; 7 | 17 to 115; 17% | Passed. An earlier run of the second gave no result, as below |
 | 10 analysts, with a silent PostgreSQL, a late MongoDB log, and kills | 5 | 17 to 115; 17% | Passed, with 25 answers and 382 calls of `wait_for` |
 
@@ -86,3 +91,29 @@ copy of the slot was terminated, calls were canceled, capture was killed or paus
 **[A paused MinIO node](../storage/paused-node.md).** The test bed's small receive buffer hides the case that the large write is for, so it was removed. In five pauses of 60 s, a worker, the coordinator that sends the probes, a capture
 or the exporter was killed, or a gateway lost its disk, so that a new process had to read from the blocked store. A pause of 6 s came in between. It passed: the views lagged by at most 25.3 s and the export by 41.1 s, and 55 resumptions were exact.
 A late write from the paused node could replace a newer object only if names were reused. By the code, the copies of the metadata and of records get a new name each time.
+
+## The second pass
+
+After the release's last fixes, another model that had written none of the product compared the list with the README and the guarantees, and added four rows. Up to four clusters and the regression scripts
+shared the machine. Sizes and seed are as above unless a row says otherwise. **No run had a wrong row, a lost change or a position that went back.**
+
+| Run | Commit | Faults | Load average; most steal | Result |
+|---|---|---|---|---|
+| The matrix with query nodes, export, `--group` and `--extra-views`, in three runs | 242977bb | 93 | 9 to 109; 6% | Passed, with at most 7.9 s for a Crossfeed node, 15.4 s for MinIO and 23.9 s for the export. 180 samples and 81 of the export |
+| `--subscribers --define-views --group`, with 50,000 orders | 242977bb | 18 | 19 to 187; 28% | Passed, with at most 8.6 s for a Crossfeed node. 200 samples, 113 resumptions and 70 statements |
+| Paused MinIO nodes with the stock buffer, and a second fault | 242977bb | 11 | 19 to 187; 28% | Passed, with at most 27.2 s, and 33.4 s for the export |
+| `--phase backfill` | 242977bb | 7 | 19 to 187; 28% | Passed |
+| 10 analysts | 242977bb | 5 | 14 to 66; 14% | Passed, with 25 answers and 370 calls of `wait_for` |
+| Parallel ranges of a PostgreSQL backlog, with seed 2 | 242977bb | 9 rounds | 14 to 66; 14% | All 2,662 reads kept the invariant, with no repair |
+| MySQL and Iceberg, with `--subscribers --group` | 84d7d922 | 13 | 19 to 187; 28% | Passed, with at most 6.6 s for a Crossfeed node. 108 samples and 102 resumptions |
+| Every seventh fault of the matrix, with the manual's command: 1M orders and 40,000 changes/s | 84d7d922 | 14 | 14 to 84; 14% | Passed, with at most 5.0 s for a Crossfeed node, 6.7 s for etcd and 27.5 s for the export. 31 samples and 14 of the export |
+
+The whole matrix was not repeated at 84d7d922, which changes MySQL's layouts, collations, row filters and one read with `extra_buckets`. Its rate was 2,200 changes/s, so it does not replace the manual's figures for 40,000.
+
+The 141 regression scripts of earlier bugs ran in full three times. Both failures were races in a script's set-up, before its first check.
+
+| Commit | Passed | Failure |
+|---|---|---|
+| 242977bb | 140 | The deletion of a gateway's cache raised `FileNotFoundError`, because an exiting postmaster had unlinked its `postmaster.pid` first. So did 2 of 8 further runs. The script now ignores that error alone, and 16 of 16 passed |
+| 84d7d922 | 140 | The script that truncates `pg_operator` found no data directory, because `crossfeed status` can succeed before a reader has created one. It now waits for the postmaster, and 8 of 8 passed |
+| 84d7d922, with both scripts changed | 141 | None |
