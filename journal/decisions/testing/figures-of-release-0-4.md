@@ -86,3 +86,8 @@ All three miss the goal of 1 s at p99, for both queries and lag. The largest lag
 sources. An earlier run, under a profiler and before the gateway's background merges, had a p99 of 2.0 s for queries and 3.2 s for the lag of orders, and
 commits that waited 2.5 s for the disk. The shared disk is thus a suspect, but these runs did not trace it.
 Untried: the same command on an idle host, and with the sources' files on another disk.
+
+## MySQL after the catalog's comparison before each checkpoint
+
+At b99edf99, with waits of at most 8 s. The pipeline drained the one-row backlog at 385, 390 and 425 thousand changes a second. With orders in MySQL and rates in Iceberg, the p99 lag of orders
+was 0.58, 0.58 and 0.56 s, against 0.54 to 0.55 s before, and a change cost 283 bytes, against 284.

@@ -15,7 +15,7 @@ with psql 15 against one pipeline on the sandbox's PostgreSQL (600 orders, 3 cus
 ## What failed
 | Finding | Change |
 |---|---|
-| `pg_dump` writes a saved query as `SELECT NULL ... WHERE false`. One with 3 rows restored with 0, and no error | Open: a known issue, with no test yet. The catalog should give the real text, or the dump should fail |
+| `pg_dump` writes a saved query as `SELECT NULL ... WHERE false`. One with 3 rows restored with 0, and no error | The restored view now fails when it is read, and names `crossfeed.definitions`. The real text may be in DuckDB's dialect, or read a source |
 | `pg_dump` 15 refuses the server's version. Version 18 without options adds 197 `REVOKE` statements, and the restore has errors | The querying guide has a command that restored with `ON_ERROR_STOP` |
 | The dbt guide named neither the example's source tables nor `CROSSFEED_PORT`, and installed by package name while the tutorial installs from a clone | Added to the guide |
 | psql wrote no row of a subscription to a file before it was canceled. `$CROSSFEED_URL` was not defined | The guide has `stdbuf -oL` and the tutorial's `$VIEWS_URL` |

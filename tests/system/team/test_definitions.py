@@ -109,6 +109,15 @@ def test_saved_query_applies_the_callers_rights(shop, engineer):
                 emea.execute(sql)
 
 
+def test_dumped_definition_of_a_saved_query_fails_instead_of_having_no_rows(shop, engineer):
+    with shop.connect("engineer") as connection:
+        connection.execute("CREATE VIEW numbers AS SELECT * FROM (VALUES (1), (2)) t (n)")
+        [(definition,)] = connection.execute("SELECT pg_get_viewdef('numbers'::regclass)")
+        assert connection.execute("TABLE numbers").fetchall() == [(1,), (2,)]
+    with pytest.raises(psycopg.DataError, match=r"crossfeed\.definitions"):
+        shop.execute(definition)
+
+
 def test_row_filter_of_a_saved_query_denies_access(shop, engineer):
     sql = "SELECT DISTINCT region FROM sales"
     with shop.connect("partner", options=DUCKDB_OPTIONS) as partner:

@@ -20,6 +20,8 @@ _SOURCE_TYPE_NAMES = {"citext": "citext", "char": "bpchar", "numeric": "numeric"
 _SYSTEM_COLUMN_NAMES = {"cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"}
 _FIRST_ENUM_OID, _FIRST_TABLE_OID = 2**30, 3 * 2**29
 MAX_TABLE_COLUMN_COUNT = 1600
+# Restored from a dump, such a view fails when it is read. Otherwise it would silently have no rows.
+_SAVED_QUERY_CONDITION = "'the text of this saved query is in crossfeed.definitions'::text::boolean"
 # Only pg_upgrade can choose the OID of a new type. Nothing refers to this one yet but its own catalog rows.
 _CHANGE_OID_SQL = """
     WITH old AS (SELECT oid, typarray FROM pg_type WHERE oid = {name}::regtype),
@@ -143,7 +145,8 @@ def _list_create_statements(relation: Relation, enum_names: Mapping[SourceType, 
     ]
     if _get_relation_kind(relation) == "VIEW":
         outputs = [f"NULL::{type_name} AS {quote_identifier(name)}" for name, type_name in types]
-        yield f"CREATE VIEW {relation.sql_name} AS SELECT {', '.join(outputs)} WHERE false"
+        condition = _SAVED_QUERY_CONDITION if isinstance(relation, SavedRelation) else "false"
+        yield f"CREATE VIEW {relation.sql_name} AS SELECT {', '.join(outputs)} WHERE {condition}"
         return
     # A column can have the name of a system column once the table has lost those.
     aliases = {name: f"renamed {name}" for name in names if name in _SYSTEM_COLUMN_NAMES}
