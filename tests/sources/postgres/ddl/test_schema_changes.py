@@ -407,6 +407,8 @@ def assert_batch_is_skipped(database, replica, monkeypatch, join, leave):
         return part
 
     replica.catch_up()
+    while replica.session._delayed_parts:  # The rest of a split part would be taken before `leave` runs.
+        replica.read_batch()
     database.execute(join)
     log, left_lsns, (_, joined_lsn) = replica.session._log, [], replica.session.fetch_head()
     monkeypatch.setattr(log, "read_part", read_part_and_leave)
