@@ -115,6 +115,8 @@ def test_bound_that_only_the_server_can_evaluate_is_a_gap_in_one_table(orders, s
     orders.execute(f"CREATE TABLE words (word text PRIMARY KEY) PARTITION BY {strategy} (word)")
     for index, bound in enumerate(bounds):
         orders.execute(f"CREATE TABLE words_{index} PARTITION OF words FOR VALUES {bound}")
+    # The removal of a partition that capture has found empty needs no gap.
+    orders.execute("INSERT INTO words SELECT chr(code) FROM generate_series(ascii('a'), ascii('y')) code")
     with orders.replicate("words", "orders") as replica:
         orders.execute(statement)
         head = replica.session.fetch_head()
