@@ -1,4 +1,4 @@
-"""Archives pipelines of the last release of format 2. Run it with the package of commit 6cd452d."""
+"""Archives pipelines of format 2 or 3. Run it with the package of commit 6cd452d or 2362339f."""
 
 import tempfile
 from contextlib import ExitStack, contextmanager
@@ -8,6 +8,7 @@ import pymongo
 import valkey
 from deltalake import DeltaTable
 
+from crossfeed.storage.records import FORMAT_VERSION
 from crossfeed.testbed.servers import MongoServer, PostgresServer, ValkeyServer
 from tests.stored_formats.archive import ARCHIVE_DIRECTORY, append_rows, read_tables, wait_until_exact
 from tests.stored_formats.archive_damaged import save_archive
@@ -163,7 +164,8 @@ def write_stores_archive(directory):
         *directory.glob("mongo/data/journal/*Prep*"),
     ]:
         path.unlink()
-    save_archive("format-2-stores", directory, ["data", "postgres/data", "mongo/data", "valkey/data"])
+    members = ["data", "postgres/data", "mongo/data", "valkey/data"]
+    save_archive(f"format-{FORMAT_VERSION}-stores", directory, members)
 
 
 def write_lake_archive(directory, state):
@@ -172,12 +174,12 @@ def write_lake_archive(directory, state):
     append_rows(directory, "rates", 0, 8, ["carrier_id"] if state == "partial-mirrors" else None)
     STATES[state](directory)
     members = [name for name in ("crossfeed.toml", "data", "lake", "export") if (directory / name).exists()]
-    save_archive(f"format-2-{state}", directory, members)
+    save_archive(f"format-{FORMAT_VERSION}-{state}", directory, members)
 
 
 if __name__ == "__main__":
     for state in [*STATES, "stores"]:
-        if not (ARCHIVE_DIRECTORY / f"format-2-{state}.tar.xz").exists():
+        if not (ARCHIVE_DIRECTORY / f"format-{FORMAT_VERSION}-{state}.tar.xz").exists():
             with tempfile.TemporaryDirectory() as name:
                 write_stores_archive(Path(name)) if state == "stores" else write_lake_archive(
                     Path(name), state

@@ -14,8 +14,9 @@ pytestmark = [pytest.mark.system, pytest.mark.slow]
 ARCHIVE_NAMES = [
     "format-1",
     "format-2",
+    "format-3",
     *(f"format-1-{state}" for state in FORMAT_1_STATES),
-    *(f"format-2-{state}" for state in FORMAT_2_STATES),
+    *(f"format-{version}-{state}" for version in (2, 3) for state in FORMAT_2_STATES),
 ]
 
 
@@ -37,7 +38,7 @@ def test_archived_pipeline_resumes_without_a_reload(tmp_path, name):
 
     with ObservedPipeline(tmp_path / "crossfeed.toml") as pipeline:
         wait_until_exact(pipeline, tables)
-        if name == "format-2-layered-views":
+        if name.endswith("-layered-views"):
             sql = "SELECT view_name FROM crossfeed.views WHERE group_name = 'priced' ORDER BY 1"
             pipeline.wait_for(lambda: pipeline.query(sql) == [("daily",), ("priced",), ("totals",)])
         append_to_tables()

@@ -1,4 +1,4 @@
-"""The positions and connector states that format 2 stored for PostgreSQL, MongoDB and Valkey."""
+"""The positions and connector states that formats 2 and 3 stored for PostgreSQL, MongoDB and Valkey."""
 
 import pytest
 
@@ -8,8 +8,9 @@ from tests.stored_formats.archive_format_2 import start_stores
 pytestmark = pytest.mark.integration
 
 
-def test_logs_resume_where_the_archive_stopped(tmp_path):
-    extract_archive("format-2-stores", tmp_path)
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_logs_resume_where_the_archive_stopped(tmp_path, format_version):
+    extract_archive(f"format-{format_version}-stores", tmp_path)
     with start_stores(tmp_path) as stores:
         stores.change_sources(1)
         with stores.shop.pipeline as pipeline:
