@@ -1,5 +1,5 @@
 # Untested: this image has never been built.
-# From the repository's root: docker build --file deploy/Dockerfile --tag crossfeed:0.4.0 .
+# From the repository's root: docker build --file deploy/Dockerfile --tag crossfeed:0.5.0 .
 FROM python:3.11-slim
 
 COPY pyproject.toml README.md /source/

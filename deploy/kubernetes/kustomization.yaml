@@ -3,7 +3,7 @@ apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources: [nodes.yaml]
 images:
-  - { name: crossfeed, newName: REGISTRY/crossfeed, newTag: 0.4.0 }
+  - { name: crossfeed, newName: REGISTRY/crossfeed, newTag: 0.5.0 }
 # The map's name has a hash of its contents, so an edit restarts every node. Edited views and sources take effect
 # only with `crossfeed apply`.
 configMapGenerator:

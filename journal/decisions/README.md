@@ -161,6 +161,7 @@ Each has the problem, the options, their figures and the choice.
 - [The fault matrix after the correctness fixes](testing/fault-matrix.md)
 - [Figures of earlier releases](testing/figures-of-earlier-releases.md)
 - [Figures of release 0.4.0](testing/figures-of-release-0-4.md)
+- [The brief at full size, on release 0.4.0](testing/full-size-run-of-release-0-4.md)
 - [The whole brief at full size](testing/full-size-run.md) *(superseded in part)*
 - [Client histories under faults, after the fail-closed fixes](testing/history-after-the-fail-closed-fixes.md)
 - [The history checker](testing/history-checker.md) *(superseded in part)*

@@ -1,3 +1,3 @@
 """Joined analytics tables, kept fresh across databases from their change logs."""
 
-__version__ = "0.4.0"
+__version__ = "0.5.0"
