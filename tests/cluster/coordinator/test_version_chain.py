@@ -19,7 +19,16 @@ from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
 from crossfeed.cluster.coordinator.steps.attempts import VersionChain
 from crossfeed.cluster.coordinator.steps.scheduling import StepInput
 from crossfeed.cluster.coordinator.steps.version_planner import PlannedStep, PlannedVersion, VersionPlanner
-from crossfeed.cluster.transport.messages import Done, FlushWrites, ReplicaId, RunStep, StageInputs, StepDone
+from crossfeed.cluster.transport.messages import (
+    Done,
+    FlushWrites,
+    QueryReplica,
+    ReplicaActivity,
+    ReplicaId,
+    RunStep,
+    StageInputs,
+    StepDone,
+)
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.errors import TransientError
@@ -175,6 +184,8 @@ def test_successor_leaves_a_worker_that_was_demoted_during_its_parent(tmp_path):
     storage, membership = create_storage(tmp_path), Membership(RANGE_COUNT, 0, 0.0)
 
     async def block_successor(request, reply_type):
+        if isinstance(request, QueryReplica):
+            return ReplicaActivity(0.0)
         membership.demote_worker(None)
         reply = await run_step(request, reply_type)
         return reply if request.target.sequence == 1 else await asyncio.Event().wait()

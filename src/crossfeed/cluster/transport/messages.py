@@ -551,14 +551,18 @@ class ReplicaActivity(_Message, frozen=True):
     """The time that the replica has worked on its last step, without waiting for other workers.
 
     `store_wait_seconds` is the age of the worker's oldest unanswered request to the object store.
+    `cpu_seconds` is the part of `busy_seconds` in which the worker's process computed.
     """
 
     busy_seconds: float
     store_wait_seconds: float = 0.0
+    cpu_seconds: float = 0.0
 
 
 class ProbeNode(_Message, frozen=True):
-    """Measure how much the node's host delays it."""
+    """Measure how much the node's host delays it. After `max_seconds`, reply with the delay so far."""
+
+    max_seconds: float
 
 
 class NodeProbed(_Message, frozen=True):

@@ -56,6 +56,18 @@ _SYNCHRONIZATION_NICENESS = 10
 _MAX_UNFLUSHED_ATTEMPT_COUNT = 16
 
 
+class _DelayTimer:
+    """It counts the whole process's CPU time, so that a worker's other replicas do not make it look slow."""
+
+    def __init__(self) -> None:
+        self._started_at, self._first_cpu_time = time.monotonic(), time.process_time()
+
+    def read_times(self) -> tuple[float, float]:
+        """Return the elapsed seconds, and those of them in which the process computed."""
+        elapsed_seconds = time.monotonic() - self._started_at
+        return elapsed_seconds, min(time.process_time() - self._first_cpu_time, elapsed_seconds)
+
+
 class _HostedReplica:
     """A replica and its thread. The thread runs calls in order, even those of a cancelled request.
 
@@ -70,13 +82,17 @@ class _HostedReplica:
         self.writes: dict[Attempt, list[asyncio.Task[None]]] = {}
         self._executor = ThreadPoolExecutor(1)
         self._request_task: asyncio.Task[Any] | None = None
-        self._busy_seconds = 0.0
-        self._call_started_at: float | None = None
+        self._activity = ReplicaActivity(0.0)
+        self._call_timer: _DelayTimer | None = None
 
-    def get_busy_seconds(self) -> float:
+    def get_activity(self) -> ReplicaActivity:
         """Return how long the current request has waited for the replica's thread."""
-        return self._busy_seconds + (
-            time.monotonic() - self._call_started_at if self._call_started_at else 0.0
+        if (timer := self._call_timer) is None:
+            return self._activity
+        elapsed_seconds, cpu_seconds = timer.read_times()
+        return ReplicaActivity(
+            self._activity.busy_seconds + elapsed_seconds,
+            cpu_seconds=self._activity.cpu_seconds + cpu_seconds,
         )
 
     def supersede_request(self) -> None:
@@ -84,14 +100,14 @@ class _HostedReplica:
         if self._request_task:
             self._request_task.cancel()
         self._request_task = asyncio.current_task()
-        self._busy_seconds, self._call_started_at = 0.0, None
+        self._activity, self._call_timer = ReplicaActivity(0.0), None
 
     async def call(self, lock: ComputeLock, function: Callable[..., ResultT], *arguments: object) -> ResultT:
         async with lock.acquire_time_slice():
-            self._call_started_at = time.monotonic()
+            self._call_timer = _DelayTimer()
             future = self._executor.submit(contextvars.copy_context().run, function, *arguments)
             result = await asyncio.wrap_future(future)
-        self._busy_seconds, self._call_started_at = self.get_busy_seconds(), None
+        self._activity, self._call_timer = self.get_activity(), None
         return result
 
 
@@ -165,13 +181,10 @@ class Worker:
                 await asyncio.gather(*writes)
             case QueryReplica():
                 hosted = self._replicas.get(message.replica_id)
-                return ReplicaActivity(
-                    hosted.get_busy_seconds() if hosted else 0.0,
-                    self._node.storage.objects.get_wait_seconds(),
-                )
+                activity = hosted.get_activity() if hosted else ReplicaActivity(0.0)
+                return replace(activity, store_wait_seconds=self._node.storage.objects.get_wait_seconds())
             case ProbeNode():
-                arguments = (self._node.storage, self._node.config.local_directory)
-                return NodeProbed(await asyncio.to_thread(measure_delay, *arguments))
+                return NodeProbed(await self._run_probe(message.max_seconds))
             case SynchronizeReplica():
                 with self._report_disk_errors(), record_span("synchronize"):
                     await self._synchronize_replica(message)
@@ -180,6 +193,16 @@ class Worker:
                 self._discard_stagings(hosted, message.replica_id)
                 self._exchange.discard_messages(message.replica_id)
         return None
+
+    async def _run_probe(self, max_seconds: float) -> float:
+        """A probe competes with the steps for the GIL, so one that is late need not have been delayed."""
+        timer, arguments = _DelayTimer(), (self._node.storage, self._node.config.local_directory)
+        try:
+            async with asyncio.timeout(max_seconds):
+                return await asyncio.to_thread(measure_delay, *arguments)
+        except TimeoutError:
+            elapsed_seconds, cpu_seconds = timer.read_times()
+            return elapsed_seconds - cpu_seconds
 
     @contextmanager
     def _report_disk_errors(self) -> Iterator[None]:

@@ -24,7 +24,8 @@ from crossfeed.cluster.coordinator.builds.reports import LOADING_WORKERS_CAUSE, 
 from crossfeed.cluster.coordinator.commits.group_store import GroupStore
 from crossfeed.cluster.coordinator.nodes.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.steps.attempts import VersionChain
-from crossfeed.cluster.coordinator.steps.step_runner import SlowWorkerError, StoreWaitError
+from crossfeed.cluster.coordinator.steps.retry_policy import get_retry_delay
+from crossfeed.cluster.coordinator.steps.step_runner import SlowWorkerError
 from crossfeed.cluster.coordinator.steps.successors import SuccessorPlanner
 from crossfeed.cluster.coordinator.steps.version_planner import (
     GroupInputs,
@@ -167,7 +168,7 @@ class GroupMaintainer:
             except TransientError as error:
                 self._handle_transient_error(error)
                 await self._recover_lost_object(error)
-                await asyncio.sleep(_TRANSIENT_RETRY_DELAY)
+                await asyncio.sleep(get_retry_delay(self._state.failure_count))
             else:
                 if has_committed and not self._is_loading():
                     self._replicas.find_runners(self.store.record.manifest)
@@ -190,9 +191,9 @@ class GroupMaintainer:
         _logger.debug("view %r retries a version: %s", self.store.name, error)
         if isinstance(error, PeerUnreachableError):
             self._membership.quarantine_worker(error.address)
-        if isinstance(error, StoreWaitError):
+        if isinstance(error, SlowWorkerError):
             self._membership.demote_worker(error.address)
-        has_left_worker = isinstance(error, SlowWorkerError | StoreWaitError)
+        has_left_worker = isinstance(error, SlowWorkerError)
         self._state = self._state.record_transient_error(str(error), has_left_worker, time.monotonic())
 
     def _list_reported_objects(self) -> set[str]:
@@ -263,7 +264,7 @@ class GroupMaintainer:
             has_changed = await self._commit_version(planned, runners, inputs)
             return await self._publish_builds(planned, inputs) or has_changed
         except TransientError as error:
-            is_lost = isinstance(error, PeerUnreachableError) and not isinstance(error, SlowWorkerError)
+            is_lost = isinstance(error, PeerUnreachableError)
             if is_lost or any(runner.worker.connection.closed.is_set() for runner in runners):
                 self._state = self._state.record_lost_worker()
             for build in inputs.schedulers:

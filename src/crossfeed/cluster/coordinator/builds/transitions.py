@@ -34,6 +34,7 @@ class BuildState:
         error: Why the build is stopped, as users see it.
         move_count: How often the current version has left a slow worker.
         failure: Why its last attempt failed.
+        failure_count: How many of its attempts have had a transient error.
         expired_history_count: How many attempts in a row have taken longer than a source's history lasts.
         lost_worker_count: How many attempts at the current version have lost a worker.
     """
@@ -48,6 +49,7 @@ class BuildState:
     failure: str | None = None
     expired_history_count: int = 0
     lost_worker_count: int = 0
+    failure_count: int = 0
 
     def record_success(self) -> "BuildState":
         return BuildState(is_taking_over=self.is_taking_over)
@@ -65,7 +67,7 @@ class BuildState:
         state = dataclasses.replace(
             self, is_taking_over=False, move_count=self.move_count + has_left_worker, failure=cause
         )
-        return state.record_delay(cause, now)
+        return dataclasses.replace(state, failure_count=self.failure_count + 1).record_delay(cause, now)
 
     def record_lost_worker(self) -> Self:
         return dataclasses.replace(self, lost_worker_count=self.lost_worker_count + 1)

@@ -1,10 +1,10 @@
 """Finds workers whose host is slow, and runs their ranges on the standbys until they recover.
 
 Every range waits for the slowest at each exchange, so a late step does not show its cause. The suspects are
-the workers that answer a message last, or have been busy longest. Each runs a probe (see `health`) at the
-same time as a worker with median times. That one is a suspect too, since a slow link need not show in either
-time. Only one that is much slower than a typical one, twice in a row, is demoted, so nothing moves when all
-are slow or when the step is merely large.
+the workers that answer a message last, or have been busy longest without computing. Each runs a probe (see
+`health`) at the same time as a worker with median times. That one is a suspect too, since a slow link need
+not show in either time. Only one that is much slower than a typical one, twice in a row, is demoted, so
+nothing moves when all are slow or when the step is merely large.
 
 When a worker loses its connection to a peer, one of the two must leave the steps. That is the one with more
 failed links, or else the reporting worker if it is slow, and slower than the peer. A healthy peer that is
@@ -36,7 +36,7 @@ from crossfeed.model.errors import TransientError
 ReplyT = TypeVar("ReplyT")
 
 _QUERY_TIMEOUT = 0.5
-_PROBE_TIMEOUT = 1.5
+_PROBE_TIMEOUT, _MAX_PROBE_SECONDS = 1.5, 1.3
 _CONFIRMATION_COUNT = 2
 _SUSPECT_COUNT = 3
 _SEARCH_INTERVAL = 2.0
@@ -52,8 +52,17 @@ async def _await_reply(request: Awaitable[ReplyT], timeout: float) -> ReplyT | N
     return None
 
 
+async def query_activity(worker: Worker, replica_id: ReplicaId) -> ReplicaActivity | None:
+    """Return None if `worker` does not answer within `_QUERY_TIMEOUT`."""
+    return await _await_reply(
+        worker.connection.request(QueryReplica(replica_id), ReplicaActivity), _QUERY_TIMEOUT
+    )
+
+
 async def _probe_worker(worker: Worker) -> float:
-    reply = await _await_reply(worker.connection.request(ProbeNode(), NodeProbed), _PROBE_TIMEOUT)
+    reply = await _await_reply(
+        worker.connection.request(ProbeNode(_MAX_PROBE_SECONDS), NodeProbed), _PROBE_TIMEOUT
+    )
     return reply.delay_seconds if reply else _PROBE_TIMEOUT
 
 
@@ -132,10 +141,9 @@ class StragglerDetector:
 
         async def query_worker(worker: Worker) -> None:
             started_at = time.monotonic()
-            request = worker.connection.request(QueryReplica(replicas[worker]), ReplicaActivity)
-            activity = await _await_reply(request, _QUERY_TIMEOUT)
+            activity = await query_activity(worker, replicas[worker])
             reply_seconds[worker] = time.monotonic() - started_at
-            busy_seconds[worker] = activity.busy_seconds if activity else 0.0
+            busy_seconds[worker] = activity.busy_seconds - activity.cpu_seconds if activity else 0.0
 
         workers = self._list_active_workers()
         if len(workers) < 2 or not (queried := [worker for worker in workers if worker in replicas]):

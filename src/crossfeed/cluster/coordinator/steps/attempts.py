@@ -25,8 +25,13 @@ from crossfeed.cluster.coordinator.nodes.replica_set import ReplicaSet, ReplicaS
 from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
 from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
 from crossfeed.cluster.coordinator.steps.prefetching import ChunkPrefetcher, PlanVersion, Prefetch
+from crossfeed.cluster.coordinator.steps.retry_policy import (
+    AttemptProgress,
+    estimate_reload_seconds,
+    get_straggler_timeout,
+)
 from crossfeed.cluster.coordinator.steps.scheduling import Read, StepInput
-from crossfeed.cluster.coordinator.steps.step_runner import get_straggler_timeout, run_step
+from crossfeed.cluster.coordinator.steps.step_runner import run_step
 from crossfeed.cluster.coordinator.steps.version_planner import PlannedStep, PlannedVersion, VersionPlanner
 from crossfeed.cluster.transport.messages import (
     MAX_REVERSIBLE_STEP_COUNT,
@@ -49,7 +54,6 @@ from crossfeed.storage.group_record import GroupRecord
 from crossfeed.storage.layers import Layer, bundle_layers
 from crossfeed.storage.manifest import ManifestRef
 
-_TIMEOUT_FACTOR_PER_MOVE = 6
 _logger = logging.getLogger(__name__)
 _DEFERRED_SIZE, _MIN_DEFERRED_SIZE_PER_RANGE = 512 << 10, 24 << 10
 """The bytes of a layer that may pass through the coordinator, which writes them with fewer requests."""
@@ -64,6 +68,11 @@ def _list_peers(runners: Sequence[ReplicaState], range_index: int, is_relayed: b
 
 def _select_tables(tables: Mapping[str, TableSchema], reads: Sequence[Read]) -> dict[str, TableSchema]:
     return {name: tables[name] for (name, _), _ in reads if name in tables}
+
+
+def _estimate_reload(record: GroupRecord, range_count: int) -> float:
+    sizes = (size for item in record.mirror_sets.values() for size in item.mirror_sizes.values())
+    return estimate_reload_seconds(sum(size.row_count for size in sizes) // range_count)
 
 
 @dataclass(frozen=True)
@@ -259,12 +268,11 @@ class VersionChain:
             runner.has_failed_step = True
         workers = [runner.worker for runner in self.runners]
         layers, objects, record, change_count = [], dict[str, bytes](), planned.record, 0
+        progress = AttemptProgress(self.state.move_count)
         for index, step in enumerate(planned.steps):
             step_input = step.step_input
             parts = [part for group in step_input.groups for _, part in group]
-            # A step that is slow on the standby too is probably large. So each move waits longer.
-            timeout = get_straggler_timeout(step_input.decoded_size)
-            timeout *= _TIMEOUT_FACTOR_PER_MOVE**self.state.move_count
+            timeout = get_straggler_timeout(step_input.decoded_size, self.state.move_count)
             requests = attempt.create_requests(index, step, record, prefetch.attempt if prefetch else None)
             # A retry is not forwarded, so that the peers of a worker that is cut off can report it.
             may_forward = self.state.delayed_since is None
@@ -278,6 +286,8 @@ class VersionChain:
                 fallback_workers,
                 self.replicas.has_healthy_standby,
                 prefetch.replies if prefetch else (),
+                progress,
+                _estimate_reload(base, len(workers)) if index >= MAX_REVERSIBLE_STEP_COUNT else 0.0,
             )
             record = self.planner.add_step_results(record, step, results)
             name_prefix = attempt_id.get_object_name(record.group, f"{index}-bundle")

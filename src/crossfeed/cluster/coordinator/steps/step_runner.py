@@ -1,16 +1,16 @@
-"""Running one step on all ranges, and giving up on a worker that holds it back."""
+"""Running one step on all ranges, and leaving a worker that delays it. `retry_policy` decides when."""
 
 import asyncio
-import statistics
 import time
 from collections.abc import Awaitable, Callable, Collection, Sequence
+from typing import Any
 
-from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
+from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector, query_activity
 from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
+from crossfeed.cluster.coordinator.steps.retry_policy import AttemptProgress, get_sample_interval
 from crossfeed.cluster.transport.connection import PeerUnreachableError
 from crossfeed.cluster.transport.messages import (
     GroupStepDone,
-    QueryReplica,
     ReplicaActivity,
     RunGroupStep,
     RunStep,
@@ -20,29 +20,30 @@ from crossfeed.engine.distribution.routing import list_groups
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 
-_LATE_SECONDS, _LATE_SECONDS_PER_RANGE = 0.7, 0.003
-_MIN_STRAGGLER_TIMEOUT = 5.0
 _FALLBACK_TIMEOUT = 30.0
 """A worker that was chosen in spite of its demotion is expected to be slow, and so are its standbys."""
-_MIN_BYTES_PER_SECOND = 8 << 20
-_STRAGGLER_FACTOR = 4
 
 
-class SlowWorkerError(PeerUnreachableError):
-    """A worker answers, but has computed for much longer than the others."""
-
-
-class StoreWaitError(TransientError):
-    """A step waits for one worker's request to the object store. The cause may be the store or the link."""
+class SlowWorkerError(TransientError):
+    """A step was abandoned, because a retry without the worker at `address` is expected to end sooner."""
 
     def __init__(self, message: str, address: Address) -> None:
         super().__init__(message)
         self.address = address
 
 
-def get_straggler_timeout(input_size: int) -> float:
-    """Allow for the step's input, since one worker may have to read all of it while the others wait."""
-    return _MIN_STRAGGLER_TIMEOUT + input_size / _MIN_BYTES_PER_SECOND
+class StoreWaitError(SlowWorkerError):
+    """A step waits for one worker's request to the object store. The cause may be the store or the link."""
+
+
+def _build_stall_error(address: Address, activity: ReplicaActivity) -> SlowWorkerError:
+    if 2 * activity.store_wait_seconds > activity.busy_seconds - activity.cpu_seconds:
+        message = f"has waited {activity.store_wait_seconds:.0f} s for the object store"
+        return StoreWaitError(f"the worker at {address} {message}", address)
+    message = (
+        f"has spent {activity.busy_seconds:.0f} s on one step, with {activity.cpu_seconds:.0f} s of CPU time"
+    )
+    return SlowWorkerError(f"the worker at {address} {message}", address)
 
 
 async def run_step(
@@ -55,11 +56,14 @@ async def run_step(
     fallback_workers: Collection[Worker] = (),
     has_healthy_standby: Callable[[int], bool] = lambda range_index: False,
     prefetch_replies: Sequence[Awaitable[object]] = (),
+    progress: AttemptProgress | None = None,
+    reload_seconds: float = 0.0,
 ) -> list[StepDone]:
     """Send each worker its request, and return the replies. The first failure ends the wait.
 
-    Every `straggler_timeout` seconds, the workers are asked whether one of them is the cause of the wait.
-    That ends the wait too, once `has_standby` is true for its range index. So does a worker's demotion.
+    While the step is late, the workers' activity is added to the attempt's `progress`. If that shows a retry
+    to be faster, `SlowWorkerError` names a demoted worker, or after `straggler_timeout` seconds a stalled
+    one, provided that `has_standby` is true for its range index. A retry also costs `reload_seconds`.
     `fallback_workers` were chosen in spite of theirs, so for them `has_healthy_standby` must be true.
 
     With `may_forward`, the first worker of each group forwards the others' requests. The coordinator's
@@ -97,46 +101,49 @@ async def run_step(
         request = RunGroupStep([(workers[index].address, requests[index]) for index in indexes])
         return (await connection.request(request, GroupStepDone)).results
 
-    groups, fallback_deadline = list_groups(len(workers)), time.monotonic() + _FALLBACK_TIMEOUT
+    async def find_slow_worker(progress: AttemptProgress) -> SlowWorkerError:
+        replicas = {worker: item.replica_id for worker, item in zip(workers, requests, strict=True)}
+        interval, sampled_at = min(get_sample_interval(len(workers)), straggler_timeout), started_at
+        while True:
+            await asyncio.sleep(sampled_at + interval - time.monotonic())
+            sampled_at = time.monotonic()
+            try:
+                activities = await asyncio.gather(
+                    *map(query_activity, workers, (item.replica_id for item in requests))
+                )
+            except asyncio.CancelledError:
+                stragglers.report_late_step(replicas)  # A slow link can delay the sample beyond the step.
+                raise
+            progress.record_sample(sampled_at - started_at, activities)
+            if progress.excess_seconds:
+                stragglers.report_late_step(replicas)
+            if progress.is_retry_faster():
+                for index in filter(must_be_replaced, range(len(workers))):
+                    address = workers[index].address
+                    return SlowWorkerError(f"the worker at {address} is slow", address)
+            stalled = progress.find_stalled_range(straggler_timeout)
+            if stalled is not None and may_leave_straggler(stalled):
+                return _build_stall_error(workers[stalled].address, progress.get_activity(stalled))
+
+    progress, started_at = progress or AttemptProgress(), time.monotonic()
+    progress.start_step(len(workers), reload_seconds)
+    groups, fallback_deadline = list_groups(len(workers)), started_at + _FALLBACK_TIMEOUT
     may_forward &= len(groups) > 1
     # A range sends its lookups over the connection on which its request came.
     if not may_forward or prefetch_replies or any(request.lookup_targets for request in requests):
         groups = [range(index, index + 1) for index in range(len(workers))]
     replies = [asyncio.ensure_future(run_ranges(group)) for group in groups]
-    late_seconds = _LATE_SECONDS + _LATE_SECONDS_PER_RANGE * len(workers)
-    all_replies = asyncio.gather(*replies)
+    all_replies, monitor = asyncio.gather(*replies), asyncio.create_task(find_slow_worker(progress))
     try:
-        check_at = time.monotonic() + straggler_timeout
-        while not (await asyncio.wait([all_replies], timeout=min(late_seconds, straggler_timeout)))[0]:
-            stragglers.report_late_step({w: r.replica_id for w, r in zip(workers, requests, strict=True)})
-            for index, worker in enumerate(workers):
-                if must_be_replaced(index):
-                    raise TransientError(f"the worker at {worker.address} is slow")
-            if time.monotonic() >= check_at:
-                await _check_progress(workers, requests, straggler_timeout, may_leave_straggler)
-                check_at = time.monotonic() + straggler_timeout
+        outcomes: list[asyncio.Future[Any]] = [all_replies, monitor]
+        await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
+        if not all_replies.done():
+            raise monitor.result()
+        progress.finish_step(time.monotonic() - started_at)
         return [result for results in all_replies.result() for result in results]
     finally:
+        monitor.cancel()
         for reply in replies:
             reply.cancel()
         # Retrieve the outcome, so that asyncio does not log an abandoned step's error.
         all_replies.add_done_callback(lambda future: future.cancelled() or future.exception())
-
-
-async def _check_progress(
-    workers: Sequence[Worker], requests: Sequence[RunStep], timeout: float, has_standby: Callable[[int], bool]
-) -> None:
-    activities = await asyncio.gather(
-        *(
-            worker.connection.request(QueryReplica(request.replica_id), ReplicaActivity)
-            for worker, request in zip(workers, requests, strict=True)
-        )
-    )
-    times = [activity.busy_seconds for activity in activities]
-    index = times.index(max(times))
-    if max(times) > max(timeout / 2, _STRAGGLER_FACTOR * statistics.median_low(times)) and has_standby(index):
-        address, wait_seconds = workers[index].address, activities[index].store_wait_seconds
-        if 2 * wait_seconds > max(times):
-            message = f"the worker at {address} has waited {wait_seconds:.0f} s for the object store"
-            raise StoreWaitError(message, address)
-        raise SlowWorkerError(f"the worker at {address} has spent {max(times):.0f} s on one step", address)
