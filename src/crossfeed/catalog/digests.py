@@ -6,6 +6,7 @@ from collections.abc import Iterable
 
 from crossfeed.config.pipeline import Config
 from crossfeed.config.sources import PostgresConfig, TableConfig
+from crossfeed.model.errors import ConfigError
 from crossfeed.model.names import match_name
 from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.schema import TableSchema
@@ -23,8 +24,17 @@ def compute_sql_digest(config: Config, view_name: str) -> str:
     return _compute_digest(find_references(view_name, config.view_sql).canonical_sql)
 
 
+def find_sql_digest(config: Config, view_name: str) -> str | None:
+    """Return None if the view's SQL is refused, or names a view that `config` lacks."""
+    try:
+        return compute_sql_digest(config, view_name)
+    except ConfigError:
+        return None
+
+
 def compute_sql_digests(config: Config) -> dict[str, str]:
-    return {name: compute_sql_digest(config, name) for name, view in config.views.items() if view.served}
+    """Return the digests of the served views that have one."""
+    return {name: digest for name in config.served_views if (digest := find_sql_digest(config, name))}
 
 
 def compute_column_digests(

@@ -20,12 +20,13 @@ from crossfeed.catalog.groups import assign_groups, is_in_configured_group
 from crossfeed.catalog.isolated_builds import isolate_successor
 from crossfeed.catalog.origins import add_origin_builds, choose_origins
 from crossfeed.catalog.outdated_plans import PLANNER_VERSION, has_outdated_plan, lacks_error_columns
+from crossfeed.catalog.planning_errors import is_caused_by_change
 from crossfeed.catalog.position_scopes import assign_position_scopes
 from crossfeed.catalog.source_catalog import SourceCatalog, merge_tables
 from crossfeed.catalog.table_growth import find_outgrown_builds, measure_row_counts, update_estimates
-from crossfeed.config.definitions import extract_definitions
+from crossfeed.config.definitions import extract_definitions, merge_definitions, select_file_views
 from crossfeed.config.pipeline import Config
-from crossfeed.config.sql_views import add_sql_views, check_view_names
+from crossfeed.config.sql_views import SqlViews, add_sql_views, check_view_names
 from crossfeed.engine.relations.layout import build_stored_view
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.errors import ConfigError, CrossfeedError
@@ -65,13 +66,19 @@ def list_read_columns(mirrors: Iterable[Mirror]) -> set[tuple[str, str]]:
 
 
 class _Reconciliation:
-    def __init__(self, config: Config, pipeline_id: str, stored: ViewSnapshot) -> None:
+    """`stored` was planned from `previous`, which is None if no definitions are stored."""
+
+    def __init__(
+        self, config: Config, previous: Config | None, pipeline_id: str, stored: ViewSnapshot
+    ) -> None:
         self._config = config
+        self._previous = previous
         self._stored = stored
         self._row_counts = measure_row_counts(stored)
         self._sources = SourceCatalog(config, pipeline_id, self._row_counts)
         self._sql_digests = compute_sql_digests(config)
         self._added: dict[str, ViewDefinition] = {}
+        self._next_build = stored.catalog.next_build
         self._planning_errors: dict[str, str] = {}
         self._definitions = []
         self._outdated_builds: set[int] = set()
@@ -99,10 +106,7 @@ class _Reconciliation:
         This release may not need the value that failed. The other builds are marked as checked.
         """
         for index, item in enumerate(self._definitions):
-            is_used = (
-                item.name in self._config.served_views and not item.is_removed and self._is_current(item)
-            )
-            if is_used and item.planner_version < PLANNER_VERSION:
+            if self._is_current(item) and item.planner_version < PLANNER_VERSION:
                 record = self._stored.records.get(item.build)
                 is_blocked = record is not None and record.latest.errors.blocking.count > 0
                 with suppress(CrossfeedError):  # It is tried again.
@@ -119,10 +123,7 @@ class _Reconciliation:
         # A new plan has the current schemas, which must not be mixed with older ones in one log.
         for shard_id in sorted({*blocked_shards, *merge_tables(self._added.values())}):
             if any(item.get_captured_mirrors(shard_id) for item in self._definitions):
-                source = self._sources.create_source(shard_id)
-                self._definitions = freeze_altered_builds(
-                    self._definitions, source, shard_id in blocked_shards, self._loaded_mirrors
-                )
+                self._freeze_altered_builds(shard_id, shard_id in blocked_shards)
         self._definitions = narrow_shared_mirrors(self._definitions, self._stored)
         self._plan_missing_builds()
         default_names = self._plan_default_groups()
@@ -141,23 +142,41 @@ class _Reconciliation:
             for item in self._definitions
         ]
         added = choose_origins(self._config, self._added.values(), self._definitions, self._stored)
-        next_build = self._stored.catalog.next_build + len(added)
         added, next_build = assign_groups(
-            self._config, added, self._definitions, self._stored, next_build, default_names
+            self._config, added, self._definitions, self._stored, self._next_build, default_names
         )
         drop_counts = self._stored.catalog.drop_counts
         added = [replace(item, drop_count=drop_counts.get(item.name, 0)) for item in added]
         catalog = self._stored.catalog.replace_builds(
             sorted(definitions + added, key=lambda item: item.build)
         )
-        catalog = replace(catalog, next_build=next_build, reloaded_views=())
+        catalog = replace(
+            catalog,
+            next_build=next_build,
+            reloaded_views=tuple(name for name in catalog.reloaded_views if name in self._planning_errors),
+            planning_errors=self._planning_errors,
+        )
         catalog = add_stored_views(assign_position_scopes(catalog, self._config))
         return prune_catalog(dataclasses.replace(self._stored, catalog=catalog))
+
+    def _freeze_altered_builds(self, shard_id: ShardId, is_blocked: bool) -> None:
+        """A shard that cannot be described holds only the new builds that read it."""
+        try:
+            source = self._sources.create_source(shard_id)
+            self._definitions = freeze_altered_builds(
+                self._definitions, source, is_blocked, self._loaded_mirrors
+            )
+        except CrossfeedError as error:
+            for name in [
+                name for name, item in self._added.items() if shard_id in item.get_tables_by_shard()
+            ]:
+                del self._added[name]
+                self._record_planning_error(name, error)
 
     def _plan_default_groups(self) -> dict[str, str]:
         """Return `choose_default_groups`, and add a successor for each view that has run alone until now."""
         view_sql = self._config.view_sql
-        read_views = {name: find_references(name, view_sql).view_names for name in self._config.served_views}
+        read_views = {name: find_references(name, view_sql).view_names for name in self._sql_digests}
         moved_names: set[str] = set()
         while True:
             newest = {d.name: d for name in self._config.served_views for d in self._list_kept_builds(name)}
@@ -165,13 +184,13 @@ class _Reconciliation:
                 d.name: d
                 for d in choose_origins(self._config, self._added.values(), self._definitions, self._stored)
             }
-            views = [newest[name] for name in self._config.served_views if name in newest]
+            views = [newest[name] for name in read_views if name in newest]
             names = choose_default_groups(self._config, views, self._definitions, read_views)
             # An isolated build runs alone until it is published, and is then no longer current.
             lone_names = {
                 name for name in names if not (newest[name].shared_group or newest[name].is_isolated)
             }
-            lone_names -= self._added.keys() | moved_names
+            lone_names -= self._added.keys() | self._planning_errors.keys() | moved_names
             if not lone_names:
                 return names
             moved_names |= lone_names
@@ -203,13 +222,16 @@ class _Reconciliation:
 
     def _list_kept_builds(self, name: str) -> list[ViewDefinition]:
         """Return the view's last published build, and its unpublished successor if that is still of use."""
-        builds = [item for item in self._definitions if item.name == name and not item.is_shared_mirror]
+        builds = [item for item in self._definitions if item.name == name]
+        builds = [item for item in builds if not (item.is_shared_mirror or item.is_removed)]
         published = [item for item in builds if self._stored.is_published(item.build)][-1:]
         is_replaced = name in self._added or any(map(self._is_current, published))
         return published + [item for item in builds[-1:] if not is_replaced and item not in published]
 
     def _is_current(self, definition: ViewDefinition) -> bool:
-        if definition.sql_digest != self._sql_digests.get(definition.name) or definition.is_frozen:
+        if definition.sql_digest != self._sql_digests.get(definition.name):
+            return False
+        if definition.is_frozen or definition.is_removed:
             return False
         if definition.is_isolated and self._stored.is_published(definition.build):
             return False
@@ -235,19 +257,19 @@ class _Reconciliation:
         )
 
     def _plan_build(self, name: str) -> ViewDefinition:
-        build = self._stored.catalog.next_build + len(self._added)
-        return plan_build(self._config, name, build, self._sources)
+        return plan_build(self._config, name, self._next_build, self._sources)
 
     def _add_build(self, definition: ViewDefinition) -> None:
         self._sources.check_prerequisites([definition])
         definition = isolate_successor(definition, self._definitions)
         definition = add_origin_builds(self._config, definition, self._definitions, self._stored)
         self._added[definition.name] = estimate_build(self._config, definition, self._sources)
+        self._next_build += 1
 
     def _replan_build(self, definition: ViewDefinition) -> ViewDefinition:
         """Return `definition` with current estimates, and add a successor if that has a much cheaper plan."""
         definition, name = update_estimates(definition, self._row_counts), definition.name
-        if definition.is_removed or name not in self._config.served_views or not self._is_current(definition):
+        if not self._is_current(definition):
             return definition
         row_counts = {m.table.label: definition.get_estimate(m).row_count for m in definition.plan.mirrors}
         try:
@@ -268,12 +290,18 @@ class _Reconciliation:
             try:
                 self._add_build(self._plan_build(name))
             except CrossfeedError as error:
-                # The source has changed and the configuration has not, so the other views must go on.
-                if not builds or builds[-1].sql_digest != self._sql_digests[name]:
-                    raise
-                if find_reconfigured_mirrors(self._config, builds[-1]):
-                    raise
-                self._planning_errors[name] = f"the view cannot be rebuilt: {error}"
+                self._record_planning_error(name, error)
+
+    def _record_planning_error(self, name: str, error: CrossfeedError) -> None:
+        """Raise `error` instead if it refuses the change of the definitions."""
+
+        def check_view(config: Config, view_name: str) -> None:
+            self._sources.check_prerequisites([plan_build(config, view_name, 0, self._sources)])
+
+        if is_caused_by_change(name, error, self._config, self._previous, self._stored.catalog, check_view):
+            raise error
+        verb = "rebuilt" if self._list_kept_builds(name) else "built"
+        self._planning_errors[name] = f"the view cannot be {verb}: {error}"
 
 
 def plan_build(config: Config, name: str, build: int, sources: SourceCatalog) -> ViewDefinition:
@@ -338,6 +366,7 @@ def reconcile_catalog(
     blocked_shards: Collection[ShardId] = (),
     expands_stars: bool = False,
     upgrades_plans: bool = False,
+    sql_views: SqlViews | None = None,
 ) -> Catalog:
     """Return the catalog for `config`. Only new and edited views need their sources, and nothing is written.
 
@@ -345,11 +374,15 @@ def reconcile_catalog(
     does a view that is planned again because a table in one of the `blocked_shards` has been altered, or,
     with `expands_stars`, because a table of which it selects `*` has a new column, or, with
     `upgrades_plans`, because this release has cell errors for more of its columns, or blocks on fewer.
+    `sql_views` take the place of the stored ones, but the result's `applied` is still that of `stored`.
     """
+    previous = None
     if applied := stored.catalog.applied:
-        check_view_names(config, applied.sql_views)
-        config = add_sql_views(config, applied.sql_views)
-    reconciliation = _Reconciliation(config, pipeline_id, stored)
+        if select_file_views(config).keys() != applied.definitions.views.keys():
+            check_view_names(config, applied.sql_views)
+        previous = add_sql_views(merge_definitions(config, applied.definitions), applied.sql_views)
+        config = add_sql_views(config, applied.sql_views if sql_views is None else sql_views)
+    reconciliation = _Reconciliation(config, previous, pipeline_id, stored)
     if expands_stars:
         reconciliation.find_added_columns()
     if upgrades_plans:
@@ -365,21 +398,17 @@ def add_stored_views(catalog: Catalog) -> Catalog:
 
 def prune_catalog(views: ViewSnapshot) -> Catalog:
     """Drop the builds that are removed, replaced or not imported, unless a mirror has yet to be copied."""
-    definitions, builds = (
-        views.catalog.definitions,
-        {item.build: item for item in views.catalog.list_builds()},
-    )
-    served = {item.name: item.build for item in definitions if views.is_published(item.build)}
-    live = [item for item in definitions if not item.is_removed and item.build >= served.get(item.name, 0)]
+    definitions, active = views.catalog.definitions, views.catalog.list_active_builds()
+    builds = {item.build: item for item in views.catalog.list_builds()}
+    served = {item.name: item.build for item in active if views.is_published(item.build)}
+    live = [item for item in active if item.build >= served.get(item.name, 0)]
     origin_builds = {
         origin.build
         for mirror_set in {build for item in live for build in item.mirror_sets}
         for name in views.list_uncopied_mirrors(builds[mirror_set])
         for origin in builds[mirror_set].origin_builds[name]
     }
-    # A gateway serves the newest build of a name, so that one must outlast the older ones.
-    kept = origin_builds | {served[item.name] for item in definitions if item.build in origin_builds}
-    kept |= {item.build for item in live}
+    kept = origin_builds | {item.build for item in live}
     # A new view may share their relations, which must not leave the dataflow before it has joined.
     changing_groups = {item.group for item in live if item.imports and item.build not in views.records}
     kept |= {
@@ -398,7 +427,7 @@ def check_config(config: Config, storage: PipelineStorage) -> None:
 
 def is_planned_from(catalog: Catalog, config: Config) -> bool:
     """Return whether the newest builds in `catalog` are exactly the views of `config`."""
-    newest = {item.name: item for item in catalog.definitions if not item.is_removed}
+    newest = {item.name: item for item in catalog.list_active_builds()}
     has_same_sql = {name: item.sql_digest for name, item in newest.items()} == compute_sql_digests(config)
     return has_same_sql and not any(find_reconfigured_mirrors(config, item) for item in newest.values())
 

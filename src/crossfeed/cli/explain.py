@@ -26,7 +26,7 @@ def read_catalog(storage: PipelineStorage | None) -> Catalog:
 def resolve_definition(config: Config, name: str, catalog: Catalog, sources: SourceCatalog) -> ViewDefinition:
     """Return the stored build that matches `config`, or else a new one, which needs the view's sources."""
     sql_digest = compute_sql_digest(config, name)
-    for stored in reversed(catalog.definitions):
+    for stored in reversed(catalog.list_active_builds()):
         is_unchanged = (stored.name, stored.sql_digest) == (name, sql_digest) and not stored.is_frozen
         if is_unchanged and not find_reconfigured_mirrors(config, stored):
             return stored
@@ -36,7 +36,7 @@ def resolve_definition(config: Config, name: str, catalog: Catalog, sources: Sou
 def describe_origin(definition: ViewDefinition, catalog: Catalog) -> str:
     if definition in catalog.definitions:
         return "stored plan"
-    if any(stored.name == definition.name for stored in catalog.definitions):
+    if any(stored.name == definition.name for stored in catalog.list_active_builds()):
         return "edited, so the next start builds it again"
     return "new, so the next start builds it"
 

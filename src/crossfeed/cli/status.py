@@ -19,7 +19,7 @@ from crossfeed.cluster.runtime.clock import CoordinatorClock
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.monitoring.report import NO_COORDINATOR_MESSAGE, STATUS_KEY, PipelineStatus, decode_status
-from crossfeed.monitoring.sampler import describe_build
+from crossfeed.monitoring.sampler import add_unreported_views, describe_build
 from crossfeed.monitoring.tables import BYTES_NOTE, MESSAGE_HEADERS, build_tables
 from crossfeed.storage.metadata_store import MetadataStore, SqliteMetadataStore
 from crossfeed.storage.pipeline_storage import PipelineStorage, open_existing_storage
@@ -105,12 +105,12 @@ def fetch_status(storage: PipelineStorage) -> PipelineStatus:
     snapshot, now = read_view_snapshot(storage.metadata), time.time()
     cause = _describe_missing_status(storage.metadata)
     lag_time = CoordinatorClock.from_record(storage.metadata).get_time()
-    views = tuple(
+    views = (
         describe_build(snapshot.records[item.build], cause, lag_time)
-        for item in snapshot.catalog.definitions
+        for item in snapshot.catalog.list_active_builds()
         if item.build in snapshot.records
     )
-    return PipelineStatus(storage.pipeline_id, now, False, views)
+    return PipelineStatus(storage.pipeline_id, now, False, add_unreported_views(views, snapshot.catalog))
 
 
 def _describe_missing_status(metadata: MetadataStore) -> str:

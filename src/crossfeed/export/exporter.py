@@ -151,7 +151,7 @@ class TableExporter:
 
     def _read_view(self) -> ViewRecord | None:
         snapshot = read_view_snapshot(self._storage.metadata)
-        builds = [item.build for item in snapshot.catalog.definitions if item.name == self.view_name]
+        builds = [item.build for item in snapshot.catalog.list_active_builds() if item.name == self.view_name]
         return snapshot.records.get(max(filter(snapshot.is_published, builds), default=0))
 
     def _export_changes(self, log: TableLog, writer: FileWriter, view: ViewRecord) -> bool:

@@ -19,13 +19,13 @@ from crossfeed.model.addresses import Address
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.monitoring.node_history import NodeHistory
 from crossfeed.monitoring.report import STATUS_KEY, NodeStatus, PipelineStatus, decode_status, encode_status
-from crossfeed.monitoring.sampler import StatusSampler, describe_exports, list_nodes
+from crossfeed.monitoring.sampler import StatusSampler, add_unreported_views, describe_exports, list_nodes
 from crossfeed.storage.definition_records import read_request_state
 from crossfeed.storage.export_record import ExportRecord, read_export_records
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import ViewDefinition, read_catalog
+from crossfeed.storage.records import Catalog, ViewDefinition, read_catalog
 from crossfeed.storage.verification_record import VERIFICATION_KEY, VerificationRecord
 
 SAMPLE_INTERVAL = 1.0
@@ -70,7 +70,7 @@ class Monitor:
         self._get_config = get_config
         self.status = PipelineStatus(storage.pipeline_id, time.time(), False, ())
         self.history: tuple[HistoryPoint, ...] = ()
-        self.definitions: tuple[ViewDefinition, ...] = ()
+        self._catalog = Catalog()
         self._storage = storage
         self._get_fenced_metadata: Callable[[], MetadataStore | None] = lambda: None
         self._export_records: dict[str, ExportRecord] = {}
@@ -89,6 +89,10 @@ class Monitor:
     @property
     def config(self) -> Config:
         return self._get_config()
+
+    @property
+    def definitions(self) -> tuple[ViewDefinition, ...]:
+        return self._catalog.definitions
 
     @property
     def is_live(self) -> bool:
@@ -127,14 +131,14 @@ class Monitor:
             self._reconnected_at = time.monotonic() + _RECONNECTION_SECONDS
         has_stalled = time.monotonic() < self._reconnected_at
         now, pipeline_id, self._sampled_at = time.time(), self._storage.pipeline_id, time.monotonic()
-        membership, definitions = self._get_membership(), self.definitions
+        membership, catalog = self._get_membership(), self._catalog
         if membership is None:
             active_url = None if self._active_page_url == page_url else self._active_page_url
             self.status = PipelineStatus(pipeline_id, now, False, (), page_url=active_url)
-            self._node_history, self._sampler, self.definitions = None, StatusSampler(), ()
+            self._node_history, self._sampler, self._catalog = None, StatusSampler(), Catalog()
             return
         config, history = self.config, self._node_history or NodeHistory(None)
-        lag_time = membership.get_time()
+        lag_time, definitions = membership.get_time(), catalog.definitions
         sources = tuple(self._sampler.sample_sources(config, membership, definitions, lag_time, has_stalled))
         nodes = (
             NodeStatus("coordinator", self._coordinator_address, "", self._process_id),
@@ -149,7 +153,7 @@ class Monitor:
             pipeline_id,
             now,
             True,
-            tuple(self._sampler.sample_views(membership, definitions, lag_time)),
+            add_unreported_views(self._sampler.sample_views(membership, definitions, lag_time), catalog),
             sources,
             nodes,
             page_url,
@@ -184,9 +188,9 @@ class Monitor:
             if self._node_history is None:  # The next sample continues the predecessor's.
                 if previous := decode_status(entry.value) if entry else None:
                     self._sampler.served_versions.continue_status(previous)
-                self._node_history, self.definitions = NodeHistory(previous), catalog.definitions
+                self._node_history, self._catalog = NodeHistory(previous), catalog
                 return
-            self.definitions = catalog.definitions
+            self._catalog = catalog
             metadata.compare_and_swap(
                 STATUS_KEY, entry.revision if entry else ABSENT, encode_status(self.status)
             )

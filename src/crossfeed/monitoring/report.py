@@ -51,6 +51,7 @@ class BuildStatus(msgspec.Struct, frozen=True):
     """One build of a view. An edited view has two until the new one is published.
 
     Attributes:
+        build: 0 for a view that has none, or of which the coordinator has no report yet.
         version: The last committed version.
         served_version: The oldest version that a gateway serves, if any does.
         load_message: Why some gateway does not serve a published view.
@@ -167,7 +168,7 @@ class PipelineStatus(msgspec.Struct, frozen=True):
                 state = "has stopped" if view.name in published_names else "is not built yet"
                 problems.append(f"view {view.name!r} {state}: {view.error}")
             elif view.name not in published_names:
-                problems.append(f"view {view.name!r} is backfilling")
+                problems.append(f"view {view.name!r} is {view.state}")
             elif view.state == "loading":
                 subject = "no gateway serves" if view.served_version is None else "not every gateway serves"
                 problems.append(f"{subject} view {view.name!r} yet: {view.load_message or 'starting'}")

@@ -1,7 +1,7 @@
 """Turns what nodes report to the coordinator into a `PipelineStatus`. It does no I/O, and has no clock."""
 
 from collections import defaultdict, deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -23,7 +23,7 @@ from crossfeed.monitoring.report import (
 )
 from crossfeed.monitoring.served_versions import ServedVersions
 from crossfeed.storage.export_record import ExportRecord
-from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord, list_shards
+from crossfeed.storage.records import Catalog, ShardId, ViewDefinition, ViewRecord, list_shards
 
 _RATE_WINDOW_SECONDS = 10.0
 _BACKFILL_WINDOW_SECONDS = 120.0
@@ -76,6 +76,16 @@ def describe_build(
     return BuildStatus(record.name, record.build, record.version, state, error, None, tuple(positions))
 
 
+def add_unreported_views(builds: Iterable[BuildStatus], catalog: Catalog) -> tuple[BuildStatus, ...]:
+    """Return `builds`, and a status for each view of `catalog` that has none among them."""
+    builds, errors = tuple(builds), catalog.collect_unbuilt_views()
+    names = catalog.list_defined_views() - {item.name for item in builds}
+    return builds + tuple(
+        BuildStatus(name, 0, None, "backfilling" if name in errors else "loading", errors.get(name), None, ())
+        for name in sorted(names)
+    )
+
+
 class StatusSampler:
     """Keeps the earlier samples that rates need."""
 
@@ -99,7 +109,7 @@ class StatusSampler:
         self, membership: Membership, definitions: Sequence[ViewDefinition], now: float
     ) -> Iterator[BuildStatus]:
         for definition in definitions:
-            if report := membership.view_reports.get(definition.build):
+            if not definition.is_removed and (report := membership.view_reports.get(definition.build)):
                 record, backfill = report.record, None
                 if record.version is None:
                     backfill = self.estimate_backfill(definition, record, membership.captures, now)

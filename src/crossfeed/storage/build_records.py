@@ -58,7 +58,8 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         is_outdated: The plan must be replaced, as after an enum gains a value. The build runs until then.
         planner_version: The `PLANNER_VERSION` of the release that made `plan`.
         planning_error: Why a frozen build has no successor.
-        is_removed: The configuration does not need the build. It stays only as an origin build.
+        is_removed: The configuration does not need the build. It stays only as an origin build, and is
+            never served again.
         estimates: By mirror name.
         planned_columns: By table label, the names of all columns that the table had when it was planned.
         position_scopes: None until the build is in a reconciled catalog.
@@ -176,6 +177,8 @@ class Catalog(msgspec.Struct, frozen=True):
     `position_scopes` are, by view name or by the key of an export, those of its last build. They outlast it.
     `shared_mirrors` are the builds that views import.
     `drop_counts` says how often a view of each name has been dropped. Its next view has higher versions.
+    `last_dropped_builds` has, by name, the newest build of a dropped view. No reader may get its rows.
+    `planning_errors` says, by view name, why no build has the view's current definition.
     """
 
     definitions: tuple[ViewDefinition, ...] = ()
@@ -185,6 +188,31 @@ class Catalog(msgspec.Struct, frozen=True):
     position_scopes: dict[str, PositionScopes] = {}
     shared_mirrors: tuple[ViewDefinition, ...] = ()
     drop_counts: dict[str, int] = {}
+    last_dropped_builds: dict[str, int] = {}
+    planning_errors: dict[str, str] = {}
+
+    def list_active_builds(self) -> list[ViewDefinition]:
+        """Return the builds of the views that readers may get, oldest first."""
+        return [item for item in self.definitions if not item.is_removed]
+
+    def collect_view_names(self) -> dict[int, str]:
+        """Return the name of each active build."""
+        return {item.build: item.name for item in self.list_active_builds()}
+
+    def list_defined_views(self) -> set[str]:
+        """Return the names of the served views, whether or not they have been planned."""
+        names = set(self.collect_view_names().values())
+        if self.applied:
+            names |= {
+                name for name, view in self.applied.definitions.views.items() if view.get("served", True)
+            }
+            names |= {name for name, view in self.applied.sql_views.items() if view.is_materialized}
+        return names
+
+    def collect_unbuilt_views(self) -> dict[str, str]:
+        """Return the `planning_errors` of the views that have no active build."""
+        built_names = set(self.collect_view_names().values())
+        return {name: error for name, error in self.planning_errors.items() if name not in built_names}
 
     def list_builds(self) -> list[ViewDefinition]:
         """Return the views and the shared mirrors, oldest first."""
@@ -196,9 +224,11 @@ class Catalog(msgspec.Struct, frozen=True):
             {item.name for item in items if not item.is_removed} for items in (self.definitions, definitions)
         )
         drop_counts = {name: self.drop_counts.get(name, 0) + 1 for name in sorted(old_names - new_names)}
+        dropped_builds = {item.name: item.build for item in self.definitions if item.name in drop_counts}
         return replace(
             self,
             definitions=definitions,
+            last_dropped_builds=self.last_dropped_builds | dropped_builds,
             drop_counts=self.drop_counts | drop_counts,
             shared_mirrors=tuple(item for item in builds if item.is_shared_mirror),
         )

@@ -77,9 +77,13 @@ class ServingDirectory(msgspec.Struct, frozen=True):
         epoch: The coordinator that owns the record.
         view_names: By build.
         problems: By view name, why the query nodes cannot serve its newest version.
+        unbuilt_views: By view name, why it has no build.
+        last_dropped_builds: As in the `Catalog`, for the names in `view_names`.
     """
 
     epoch: int
     view_names: dict[int, str]
     nodes: tuple[QueryNodeEntry, ...]
     problems: dict[str, str]
+    unbuilt_views: dict[str, str] = {}
+    last_dropped_builds: dict[str, int] = {}

@@ -70,5 +70,5 @@ def _find_table_error(metadata: MetadataStore, definition: ViewDefinition) -> st
 
 
 def find_served_build(views: ViewSnapshot, view_name: str) -> int | None:
-    builds = [item.build for item in views.catalog.definitions if item.name == view_name]
+    builds = [item.build for item in views.catalog.list_active_builds() if item.name == view_name]
     return max(filter(views.is_published, builds), default=None)

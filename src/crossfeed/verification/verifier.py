@@ -55,7 +55,7 @@ def select_published_definition(config: Config, views: ViewSnapshot, view_name: 
     sql_digest = compute_sql_digest(config, view_name)
     published = [
         definition
-        for definition in reversed(views.catalog.definitions)
+        for definition in reversed(views.catalog.list_active_builds())
         if (definition.name, definition.sql_digest) == (view_name, sql_digest)
         and not find_reconfigured_mirrors(config, definition)
         and views.is_published(definition.build)

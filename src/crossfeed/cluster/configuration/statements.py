@@ -26,7 +26,7 @@ from crossfeed.config.sql_views import (
 from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.storage.records import Catalog, ViewSnapshot
 
-_REFUSED_STATE, _UNAVAILABLE_STATE = "42P17", "57P03"
+_REFUSED_STATE, _UNAVAILABLE_STATE, _BLOCKED_STATE = "42P17", "57P03", "55000"
 
 
 def decide_statements(
@@ -34,11 +34,13 @@ def decide_statements(
 ) -> tuple[Catalog, list[ViewsChanged]]:
     """Return the catalog after those of `statements` that are accepted, and the outcome of each.
 
-    They are planned together if possible, so that the new views share their backfills.
+    They are planned together if possible, so that the new views share their backfills. A DROP is planned
+    alone, because together with a CREATE of the same name it would be an edit, which serves the old rows.
     """
     try:
-        catalog = _plan_statements(config, pipeline_id, stored, statements)
-        return catalog, [ViewsChanged(_find_build(catalog, statement)) for statement in statements]
+        if len(statements) == 1 or all(isinstance(statement, CreateView) for statement in statements):
+            catalog = _plan_statements(config, pipeline_id, stored, statements)
+            return catalog, [_describe_outcome(catalog, statement) for statement in statements]
     except CrossfeedError as error:
         if len(statements) == 1:
             state = _UNAVAILABLE_STATE if isinstance(error, TransientError) else _REFUSED_STATE
@@ -68,16 +70,22 @@ def _plan_statements(
                 plan_build(trial, statement.name, 0, SourceCatalog(trial, pipeline_id))
     if views == applied.sql_views:
         return stored.catalog
-    catalog = replace(stored.catalog, applied=replace(applied, sql_views=views))
-    if add_sql_views(config, views).views == add_sql_views(config, applied.sql_views).views:
-        return catalog
-    return reconcile_catalog(config, pipeline_id, dataclasses.replace(stored, catalog=catalog))
+    catalog = stored.catalog
+    if add_sql_views(config, views).views != add_sql_views(config, applied.sql_views).views:
+        catalog = reconcile_catalog(config, pipeline_id, stored, sql_views=views)
+    return replace(catalog, applied=replace(applied, sql_views=views))
 
 
-def _find_build(catalog: Catalog, statement: ViewStatement) -> int | None:
-    name = statement.name if isinstance(statement, CreateView) else None
-    builds = (item.build for item in catalog.definitions if item.name == name and not item.is_removed)
-    return max(builds, default=None)
+def _describe_outcome(catalog: Catalog, statement: ViewStatement) -> ViewsChanged:
+    if not isinstance(statement, CreateView):
+        return ViewsChanged()
+    if cause := catalog.collect_unbuilt_views().get(statement.name):
+        hint = "It stays defined, and is published once the cause is gone."
+        return ViewsChanged(
+            error=(_BLOCKED_STATE, f'view "{statement.name}" cannot be published: {cause}', hint)
+        )
+    builds = (item.build for item in catalog.list_active_builds() if item.name == statement.name)
+    return ViewsChanged(max(builds, default=None))
 
 
 class StatementQueue:

@@ -55,6 +55,7 @@ class CatalogOwner:
         self._storage = storage
         self._watcher = watcher
         self._errors = RepeatedErrorLog("the views stay as they are")
+        self._planning_errors = RepeatedErrorLog("views without a build")
         self._request_errors = RepeatedErrorLog("new definitions are waiting")
         views = read_view_snapshot(storage.metadata)
         self._record = OwnedRecord(storage.metadata, CATALOG_KEY, views.catalog, views.catalog_revision)
@@ -159,8 +160,8 @@ class CatalogOwner:
         return None
 
     def _lacks_builds(self, views: ViewSnapshot) -> bool:
-        newest = {item.name: item for item in self.catalog.definitions if not item.is_removed}
-        return any(
+        newest = {item.name: item for item in self.catalog.list_active_builds()}
+        return bool(self.catalog.planning_errors) or any(
             not (item := newest.get(name))
             or item.is_frozen
             or item.planner_version < PLANNER_VERSION
@@ -194,6 +195,10 @@ class CatalogOwner:
             self._errors.set_error(str(error))
         else:
             self._errors.set_error(None)
+            unbuilt_views = self.catalog.collect_unbuilt_views().items()
+            self._planning_errors.set_error(
+                "; ".join(f"{n!r}: {cause}" for n, cause in unbuilt_views) or None
+            )
 
     def _decide_request(
         self,

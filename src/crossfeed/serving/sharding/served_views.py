@@ -77,7 +77,7 @@ class ServedViews:
         self._refreshed_at = 0.0
         self._last_update: _Update | None = None
         self.refresh_error: TransientError | None = None
-        self._initial_names = {item.build: item.name for item in committed.catalog.definitions}
+        self._initial_names = committed.catalog.collect_view_names()
 
     def receive_report(self, report: ViewReport) -> None:
         if report.record.build not in self._builds:
@@ -176,8 +176,10 @@ class ServedViews:
         newest_builds = {
             name: build for build, name in sorted(select_served_builds(directory.view_names).items())
         }
-        for name in self._database.get_latest_views().keys() - newest_builds.keys():
+        for name in self._database.get_latest_views().keys() - {*newest_builds, *directory.unbuilt_views}:
             self._database.remove_view(name)
+        for name, cause in directory.unbuilt_views.items():
+            self._database.replace_views({name: ViewState(build_unserved_status(name, cause, ()))})
         records: dict[str, list[ViewRecord]] = defaultdict(list)
         for item in builds.values():
             records[item.report.record.name].append(item.report.record)
@@ -186,6 +188,8 @@ class ServedViews:
         }
         for name, build in newest_builds.items():
             served, problem = stored.get(name), directory.problems.get(name)
+            if served and served.build <= directory.last_dropped_builds.get(name, 0):
+                served = None
             if served and served.group_version < group_versions[served.group]:
                 problem = problem or BEHIND_GROUP_CAUSE
             newest = builds.get(build)

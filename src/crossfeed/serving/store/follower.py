@@ -79,6 +79,8 @@ class Follower:
         self._publish_version = publish_version
         self._guard = guard
         self._view_names: dict[int, str] = {}
+        self._unbuilt_views: dict[str, str] = {}
+        self._last_dropped_builds: dict[str, int] = {}
         self._builds: dict[int, BuildFollower] = {}
         self._builds_by_name: dict[str, set[int]] = defaultdict(set)
         self._compute_lock = ComputeLock()
@@ -172,9 +174,11 @@ class Follower:
             return snapshot
 
         snapshot = await asyncio.to_thread(read_snapshot)
-        view_names = {definition.build: definition.name for definition in snapshot.catalog.definitions}
-        known_builds = set(self._builds)
-        self.receive_catalog(view_names, snapshot.catalog.next_build, snapshot.records)
+        view_names, known_builds = snapshot.catalog.collect_view_names(), set(self._builds)
+        records = {build: record for build, record in snapshot.records.items() if build in view_names}
+        self.receive_catalog(view_names, snapshot.catalog.next_build, records)
+        self._unbuilt_views = snapshot.catalog.collect_unbuilt_views()
+        self._last_dropped_builds = snapshot.catalog.last_dropped_builds
         for definition in snapshot.catalog.definitions:
             if definition.build in self._builds and definition.build not in known_builds:
                 self._builds[definition.build].set_initial_cause(definition)
@@ -273,6 +277,7 @@ class Follower:
                     tasks.create_task(self._follow_build(build, self._builds[build], tasks))
                 await asyncio.sleep(_BUILD_POLL_INTERVAL)
                 await self._remove_dropped_views()
+                self._declare_unbuilt_views()
                 await self._expire_swaps()
         for name in self._database.get_latest_views():
             await asyncio.to_thread(self._database.remove_view, name)
@@ -288,12 +293,25 @@ class Follower:
             await asyncio.sleep(_CATALOG_POLL_INTERVAL)
 
     async def _remove_dropped_views(self) -> None:
-        for name in self._database.get_latest_views().keys() - self._view_names.values():
+        views = self._database.get_latest_views()
+        declared_names = {name for name in self._unbuilt_views if name in views and not views[name].table}
+        for name in views.keys() - self._view_names.values() - declared_names:
             async with self._view_locks[name]:
                 if not self._builds_by_name[name]:
                     await asyncio.to_thread(self._database.remove_view, name)
                     self._served_ranks.pop(name, None)
             await self._notify_confirmations()
+
+    def _declare_unbuilt_views(self) -> None:
+        """Say why each has no build, once the rows and the other spellings of its name are removed."""
+        for name, cause in self._unbuilt_views.items():
+            views = self._database.get_latest_views()
+            if name not in self._view_names.values() and all(
+                other == name and not state.table
+                for other, state in views.items()
+                if fold_case(other) == fold_case(name)
+            ):
+                self._database.set_status(build_unserved_status(name, cause, ()))
 
     async def _notify_confirmations(self) -> None:
         async with self._served_changed:
@@ -405,6 +423,8 @@ class Follower:
         records = [item.report.record for item in followers]
         pending = follower.build_pending_status(follower.errors.message, records)
         rank = self._served_ranks.get(pending.name)
+        if rank and rank[0] <= self._last_dropped_builds.get(pending.name, 0):
+            rank = None  # These are the rows of a dropped view of the same name.
         has_ended = rank is not None and rank[0] in self._removed_builds
         has_successor = any(item.report.record.version and not item.errors.message for item in followers)
         if rank and has_ended and has_successor and not self._is_swap_overdue(rank[0]):

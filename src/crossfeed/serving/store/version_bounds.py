@@ -32,8 +32,8 @@ def get_published_ranks(views: ViewStates) -> VersionRanks:
 
 
 def get_committed_ranks(committed: ViewSnapshot) -> VersionRanks:
-    records = sorted(committed.records.items())
-    return {record.name: (build, record.version) for build, record in records if record.version}
+    records = filter(None, map(committed.records.get, committed.catalog.collect_view_names()))
+    return {record.name: (record.build, record.version) for record in records if record.version}
 
 
 class CommittedViews(NamedTuple):
@@ -53,7 +53,7 @@ class CommittedViews(NamedTuple):
                 name: list_published_sources(name, [committed.records[build]])
                 for name, (build, _) in ranks.items()
             },
-            {definition.build: definition.name for definition in catalog.definitions},
+            catalog.collect_view_names(),
             catalog.next_build,
         )
 

@@ -53,12 +53,15 @@ class Builds:
             build: d for item in maintainers.values() for build, d in item.definitions.items()
         }
         for _, definition in sorted(self.definitions.items()):
-            if not definition.is_shared_mirror:
+            if not (definition.is_shared_mirror or definition.is_removed):
                 self._views_by_name.setdefault(definition.name, []).append(definition)
         self.update_range_limits()
 
     def update_range_limits(self) -> None:
-        groups = {views[-1].group for views in self._views_by_name.values()}
+        newest = {
+            item.name: item for _, item in sorted(self.definitions.items()) if not item.is_shared_mirror
+        }
+        groups = {item.group for item in newest.values()}
         row_counts = [self.maintainers[group].count_mirrored_rows() for group in groups]
         self.single_range_limit = get_single_range_limit(row_counts, self.membership.range_count)
         min_row_count = self.get_config().cluster.min_rows_per_range

@@ -26,7 +26,7 @@ class GroupReporter:
         self._logs: dict[int, RepeatedErrorLog] = {}
 
     def set_definitions(self, definitions: Mapping[int, ViewDefinition]) -> None:
-        views = [item for item in definitions.values() if not item.is_shared_mirror]
+        views = [item for item in definitions.values() if not (item.is_shared_mirror or item.is_removed)]
         self._views = [(item, describe_outdated_plan(item)) for item in views]
         self._logs = {v.build: self._logs.get(v.build) or RepeatedErrorLog(f"view {v.name!r}") for v in views}
 

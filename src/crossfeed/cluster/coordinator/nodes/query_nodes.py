@@ -116,7 +116,7 @@ class QueryNodeCoordinator:
         while True:
             changed.clear()
             catalog, reports = self._get_catalog(), dict(self._membership.query_nodes)
-            names = {definition.build: definition.name for definition in catalog.definitions}
+            names = catalog.collect_view_names()
             self._targets = {build: item for build, item in self._targets.items() if build in names}
             self._served = {name: item for name, item in self._served.items() if name in names.values()}
             is_new = catalog is not assigned_catalog or reports.keys() != self._shards.keys()
@@ -133,7 +133,7 @@ class QueryNodeCoordinator:
                 assigned_at, assigned_catalog = time.monotonic(), catalog
                 self._assign_shards(reports)
                 self._send_assignments(names, catalog.next_build)
-                await self._write_directory(names, reports)
+                await self._write_directory(catalog, reports)
             write = self._served_write or asyncio.create_task(self._write_served_records(set(names.values())))
             self._served_write = write
             await asyncio.wait([write], timeout=_ASSIGNMENT_INTERVAL)
@@ -284,9 +284,7 @@ class QueryNodeCoordinator:
         errors = (f"query node {r.address}: {r.errors[build]}" for r in reports if build in r.errors)
         return next(errors, LOADING_MESSAGE)
 
-    async def _write_directory(
-        self, names: dict[int, str], reports: Mapping[Connection, QueryNodeReport]
-    ) -> None:
+    async def _write_directory(self, catalog: Catalog, reports: Mapping[Connection, QueryNodeReport]) -> None:
         builds = {record.name: build for build, record in sorted(self._targets.items()) if record.version}
         problems = {
             name: problem
@@ -296,7 +294,12 @@ class QueryNodeCoordinator:
         nodes = sorted(
             QueryNodeEntry(report.address, report.shard) for report in reports.values() if report.shard
         )
-        await self._write_record(DIRECTORY_KEY, ServingDirectory(self._epoch, names, tuple(nodes), problems))
+        names, unbuilt_views = catalog.collect_view_names(), catalog.collect_unbuilt_views()
+        dropped = {
+            name: build for name, build in catalog.last_dropped_builds.items() if name in names.values()
+        }
+        directory = ServingDirectory(self._epoch, names, tuple(nodes), problems, unbuilt_views, dropped)
+        await self._write_record(DIRECTORY_KEY, directory)
 
     async def _write_record(self, key: str, value: ViewRecord | ServedGroup | ServingDirectory) -> None:
         def is_behind(stored: Any) -> bool:

@@ -1,0 +1,50 @@
+"""Decides whether a view that cannot be planned refuses a change of the definitions.
+
+A change is refused only for a view that it defines, or that it breaks. Any other planning error is a state of
+that view in `Catalog.planning_errors`, and the other views go on. So broken views can be corrected or dropped
+in any order.
+"""
+
+from collections.abc import Callable
+
+from crossfeed.catalog.digests import find_reconfigured_mirrors, find_sql_digest
+from crossfeed.config.pipeline import Config
+from crossfeed.model.errors import ConfigError, CrossfeedError
+from crossfeed.storage.records import Catalog
+
+
+def is_caused_by_change(
+    name: str,
+    error: CrossfeedError,
+    config: Config,
+    previous: Config | None,
+    catalog: Catalog,
+    check_view: Callable[[Config, str], None],
+) -> bool:
+    """Return whether the change from `previous` to `config` is the cause of the view's planning `error`.
+
+    `catalog` was planned from `previous`, which is None if no definitions are stored. `check_view` raises if
+    the view cannot be planned in a configuration.
+    """
+    builds = [item for item in catalog.list_active_builds() if item.name == name][-1:]
+    digest = find_sql_digest(config, name)
+    is_reconfigured = any(find_reconfigured_mirrors(config, item) for item in builds)
+    if previous is None:
+        return is_reconfigured or not any(item.sql_digest == digest for item in builds)
+    if name not in previous.served_views:
+        return True
+    has_same_sql = digest is not None and digest == find_sql_digest(previous, name)
+    old, new = previous.views[name], config.views[name]
+    if not has_same_sql and (old.sql, old.dialect) != (new.sql, new.dialect):
+        return True
+    if name in catalog.planning_errors:
+        return False
+    if is_reconfigured and not any(find_reconfigured_mirrors(previous, item) for item in builds):
+        return True
+    if has_same_sql:
+        return False
+    try:  # A view that it reads is edited, and a migration of a source may not have been noticed yet.
+        check_view(previous, name)
+    except ConfigError:
+        return not isinstance(error, ConfigError)
+    return True
