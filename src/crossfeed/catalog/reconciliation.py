@@ -17,6 +17,7 @@ from crossfeed.catalog.digests import (
     find_reconfigured_mirrors,
 )
 from crossfeed.catalog.groups import assign_groups, is_in_configured_group
+from crossfeed.catalog.input_digests import assign_input_digests
 from crossfeed.catalog.isolated_builds import isolate_successor
 from crossfeed.catalog.origins import add_origin_builds, choose_origins
 from crossfeed.catalog.outdated_plans import PLANNER_VERSION, has_outdated_plan, lacks_error_columns
@@ -83,7 +84,7 @@ class _Reconciliation:
         self._definitions = []
         self._outdated_builds: set[int] = set()
         self._loaded_mirrors = set(filter(stored.is_published, stored.mirror_records))
-        for definition in stored.catalog.list_builds():
+        for definition in assign_input_digests(stored.catalog.list_builds(), previous or config):
             is_loaded_mirror = definition.build in self._loaded_mirrors
             for mirror in () if is_loaded_mirror else find_reconfigured_mirrors(config, definition):
                 cause = f"the configuration of table {mirror.table.label} has changed"
@@ -146,6 +147,7 @@ class _Reconciliation:
             self._config, added, self._definitions, self._stored, self._next_build, default_names
         )
         drop_counts = self._stored.catalog.drop_counts
+        added = assign_input_digests(added, self._config)
         added = [replace(item, drop_count=drop_counts.get(item.name, 0)) for item in added]
         catalog = self._stored.catalog.replace_builds(
             sorted(definitions + added, key=lambda item: item.build)

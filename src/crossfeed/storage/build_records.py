@@ -75,6 +75,10 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         is_isolated: It succeeds an excluded build, and so runs alone whatever its view's `group` is.
         reused_names: The relations of `plan` that earlier builds have added to the group.
         drop_count: The entry of `Catalog.drop_counts` for `name`, when the build was added.
+        input_digests: By name, the `sql_digest` of each view that it reads, also indirectly.
+        scan_builds: By table label, the result of `get_scan_build` for a mirror that was copied or repaired.
+        min_scan_builds: By table label, the least scan build of a mirror that may supply the view's rows.
+            Like `input_digests`, it is None in a build of release 0.4 until a coordinator has started.
     """
 
     name: str
@@ -104,6 +108,9 @@ class ViewDefinition(msgspec.Struct, frozen=True):
     reused_names: frozenset[str] = frozenset()
     is_default_group: bool = False
     drop_count: int = 0
+    input_digests: dict[str, str] | None = None
+    scan_builds: dict[str, int] = {}
+    min_scan_builds: dict[str, int] | None = None
 
     @property
     def group(self) -> int:
@@ -152,6 +159,15 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         """Return the build's own mirror of `table`."""
         mirrors = () if self.imports else self.list_read_mirrors()
         return next((mirror for mirror in mirrors if mirror.table.label == table.label), None)
+
+    def get_scan_build(self, mirror: Mirror) -> int:
+        """Return the oldest build whose scan or comparison of the source has supplied the own `mirror`."""
+        return self.scan_builds.get(
+            mirror.table.label, 0 if mirror.name in self.origin_builds else self.build
+        )
+
+    def accepts_scan_build(self, table_label: str, scan_build: int) -> bool:
+        return scan_build >= (self.min_scan_builds or {}).get(table_label, 0)
 
     def get_estimate(self, mirror: Mirror) -> AccessEstimate:
         return self.estimates.get(mirror.name, AccessEstimate())
