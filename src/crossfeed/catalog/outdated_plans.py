@@ -6,26 +6,38 @@ release that changes what a plan for some SQL means, and add the test for that k
 
 import math
 import re
+from collections.abc import Mapping
 
 from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.engine.relations.layout import build_layouts, get_lineage_name
-from crossfeed.model.operations import Aggregate, TopRows, UnionAll
+from crossfeed.model.dialects import PostgresSql
+from crossfeed.model.operations import Aggregate, TopRows, UnionAll, Window
 from crossfeed.model.plan import Plan
 from crossfeed.planner.dimensions import find_range_inputs
+from crossfeed.planner.references import list_views
+from crossfeed.planner.source_types.padding import PADDED_CHAR
 from crossfeed.storage.records import ViewDefinition
 
-PLANNER_VERSION = 3
+PLANNER_VERSION = 4
 # A stored plan has `FLOAT` for `real` too. A column's type follows an apostrophe, so it does not match.
 _BARE_CAST_PATTERN = re.compile(r'[ (.]"?(float\b|(numeric|decimal|dec)\b(?!"?\())', re.IGNORECASE)
 # Such a string was rounded to the scale of a `DECIMAL` beside it.
 _FRACTION_LITERAL_PATTERN = re.compile(r"'\s*[-+]?\d*(\.\d|[eE]-\d)")
 _NESTING_PATTERN = re.compile(r'\[]|list_value|list_pack|array_value|struct_|\brow"?\(')
+_FILTER_PATTERN = re.compile(r"\bfilter\b", re.IGNORECASE)
+# These aggregates ignored their FILTER if their argument was constant.
+_UNFILTERED_PATTERN = re.compile(
+    r"\b(any_value|median|mad|quantile\w*|percentile_\w+|stddev\w*|variance|(co)?var_\w+|corr)\b",
+    re.IGNORECASE,
+)
 _MAX_ID_FACTOR = 1 << 16  # Each nested union multiplied the row ids by its number of inputs.
 
 
 def has_outdated_plan(definition: ViewDefinition) -> bool:
     plan = definition.plan
     if _has_unprobed_partition_key(plan):  # The planner no longer gives such a plan, so no version is needed.
+        return True
+    if definition.planner_version < 4 and _may_have_missed_labels(plan):
         return True
     if definition.planner_version < 3 and _may_have_ignored_collate(repr(plan)):
         return True
@@ -34,6 +46,32 @@ def has_outdated_plan(definition: ViewDefinition) -> bool:
         or _may_lack_padding(plan)
         or (definition.planner_version < 1 and _has_version_0_fault(plan))
     )
+
+
+def has_misplanned_sql(definition: ViewDefinition, view_sql: Mapping[str, str]) -> bool:
+    """Like `has_outdated_plan`, for the faults that a plan does not show without the SQL of its view."""
+    if definition.planner_version >= 4:
+        return False
+    plan, texts = definition.plan, [view_sql[name] for name in list_views(definition.name, view_sql)]
+    has_ties = any(isinstance(item, TopRows | Window) and item.has_tie_breaker for item in plan.stages)
+    has_padding = any(column.source_type == PADDED_CHAR for column in plan.columns)
+    return (
+        any(_FILTER_PATTERN.search(sql) and _UNFILTERED_PATTERN.search(sql) for sql in texts)
+        or (has_ties and len(texts) > 1)  # The reader's own columns broke the ties of the view that it reads.
+        # PostgreSQL's dialect lost the length of a `char(n)`.
+        or (has_padding and any(isinstance(sql, PostgresSql) for sql in texts))
+    )
+
+
+def _may_have_missed_labels(plan: Plan) -> bool:
+    """After `ADD VALUE`, an output could keep the old labels, and PostgreSQL's dialect gave a NULL rank."""
+    mirrored = {column.source_type for mirror in plan.mirrors for column in mirror.table.columns}
+    enums = {item for item in mirrored if item and item.kind == "enum"}
+    if not (enums and plan.stages):
+        return False
+    outputs = (column.source_type for column in plan.columns)
+    has_old_labels = any(item and item.kind == "enum" and item not in enums for item in outputs)
+    return has_old_labels or "list_position(" in repr(plan)
 
 
 def _has_unprobed_partition_key(plan: Plan) -> bool:

@@ -1,24 +1,22 @@
 """Updates of a build for a change of a column's `SourceType`, which leaves the stored values valid.
 
 Capture stores no change until the builds know its columns' source types. An enum's new value does not reorder
-the others, so only a build that compares by that order must be replaced, and it fails on such a value. Any
-other change gives the build's expressions another meaning, so it must publish no further version.
+the others, so only a build with it in `Plan.enum_dependencies` must be replaced, and its comparisons fail on
+such a value. Any other change gives the build's expressions another meaning, so it must publish no further
+version.
 
 A plan does not record from which column an output has its type. So an output's enum can gain a value in place
 only if all of the plan's columns of that enum have gained the same values.
 """
 
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Any
 
-import msgspec
 from msgspec.structs import replace
 
-from crossfeed.model.operations import UnionAll
-from crossfeed.model.plan import Mirror, Plan
+from crossfeed.model.operations import Operation, UnionAll
+from crossfeed.model.plan import Mirror, Plan, Stage
 from crossfeed.model.schema import Column, TableSchema
 from crossfeed.model.types import SourceType, covers_source_type
-from crossfeed.planner.source_types.comparisons import ENUM_ORDER_FUNCTION
 from crossfeed.storage.records import ViewDefinition
 
 _TypeChanges = dict[SourceType | None, set[SourceType | None]]
@@ -48,14 +46,15 @@ def update_source_types(definition: ViewDefinition, schemas: Mapping[str, TableS
     )
     if mirrors == plan.mirrors:
         return definition
-    fields = msgspec.to_builtins(plan)
-    for old, new_types in _collect_changes(plan, schemas).items():
-        if old and len(new_types) == 1:
-            fields = _substitute_value(fields, *msgspec.to_builtins([old, *new_types]))
+    changes = {old: new for old, new in _collect_changes(plan, schemas).items() if old and new != {old}}
+    substitutes = {old: next(iter(new)) for old, new in changes.items() if len(new) == 1}
+    stages = tuple(_substitute_types(stage, substitutes) for stage in plan.stages)
+    is_affected = not definition.is_shared_mirror and any(_depends_on_labels(plan, old) for old in changes)
+    # Workers never read the labels of a column, so they need not get this plan.
     return replace(
         definition,
-        plan=replace(msgspec.convert(fields, Plan), mirrors=mirrors),
-        is_outdated=definition.is_outdated or ENUM_ORDER_FUNCTION in repr(fields),
+        plan=replace(plan, mirrors=mirrors, stages=stages),
+        is_outdated=definition.is_outdated or is_affected,
     )
 
 
@@ -91,9 +90,24 @@ def _collect_changes(plan: Plan, schemas: Mapping[str, TableSchema]) -> _TypeCha
     return changes
 
 
-def _substitute_value(value: Any, old: Any, new: Any) -> Any:
-    if isinstance(value, dict):
-        return (
-            new if value == old else {key: _substitute_value(item, old, new) for key, item in value.items()}
-        )
-    return [_substitute_value(item, old, new) for item in value] if isinstance(value, list | tuple) else value
+def _depends_on_labels(plan: Plan, source_type: SourceType) -> bool:
+    """An enum without labels is recorded with a placeholder."""
+    if source_type.kind != "enum":
+        return False
+    dependencies = plan.enum_dependencies
+    return dependencies is None or source_type.labels in (*dependencies, ())
+
+
+def _substitute_types(
+    stage: Stage | Operation, substitutes: Mapping[SourceType, SourceType | None]
+) -> Stage | Operation:
+    """The columns of an `Operation` have no source types."""
+
+    def update_column(column: Column) -> Column:
+        old = column.source_type
+        return replace(column, source_type=substitutes[old]) if old and old in substitutes else column
+
+    if not isinstance(stage, Stage):
+        return stage
+    outputs = (replace(output, column=update_column(output.column)) for output in stage.outputs)
+    return replace(stage, outputs=tuple(outputs))

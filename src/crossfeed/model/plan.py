@@ -237,12 +237,15 @@ class Plan(msgspec.Struct, frozen=True):
             that backfill writes each view row once.
         stages: In dependency order. Mirror and stage names are unique and match `[a-z0-9_]+`.
         read_columns: The names of some shared mirrors, each with the columns whose errors the view lists.
+        enum_dependencies: The labels of each enum that would give other expressions if it gained a value.
+            None if the planner did not record them, which stands for all enums of `mirrors`.
     """
 
     mirrors: tuple[Mirror, ...]
     stages: tuple[Stage | Operation, ...]
     binding: Binding | None = None
     read_columns: tuple[tuple[str, tuple[str, ...]], ...] = ()
+    enum_dependencies: tuple[tuple[str, ...], ...] | None = None
 
     @property
     def columns(self) -> tuple[Column, ...]:

@@ -7,12 +7,11 @@ and the result of this module must have the same types, except where `source_typ
 import functools
 import re
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence, Set
 from dataclasses import dataclass, replace
 from typing import Any
 
 from crossfeed.model.errors import ConfigError
-from crossfeed.model.plan import Mirror
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, Column, TableDescription
 from crossfeed.planner.clauses.constants import (
     bind_constant_table,
@@ -65,7 +64,7 @@ class _CommonTable:
 class Binder:
     """Binds the checked `queries`, which are keyed by view name.
 
-    Given the `mirrors` of the view's plan, the columns of those break the ties of `row_number()`.
+    `find_read_columns(view_name)` is as in `ExpressionRewriter`. Those columns break the view's ties.
     """
 
     def __init__(
@@ -73,16 +72,15 @@ class Binder:
         queries: Mapping[str, Node],
         describe_table: DescribeTable,
         sandbox: Sandbox,
-        mirrors: Sequence[Mirror] = (),
+        find_read_columns: Callable[[str], Set[tuple[str, str]] | None] | None = None,
     ) -> None:
-        self._read_columns = {(item.table.label, c.name) for item in mirrors for c in item.table.columns}
+        self._find_read_columns = find_read_columns
         replace_clock_calls(queries.values(), describe_table, sandbox)
         self._queries = queries
         self._describe_table = describe_table
         self._sandbox = sandbox
         self._relation_count = 0
         self.rewriter = ExpressionRewriter(sandbox)
-        self.rewriter.unread_variables = set() if mirrors else None
 
     def bind_view(self, view_name: str) -> Query:
         """Only a scalar is served as `character`. A list is served as text, so it loses its padding."""
@@ -97,6 +95,9 @@ class Binder:
         return self._convert_outputs(query, [i for i in padded if i not in kept_indexes], strip_padding)
 
     def _bind_named_view(self, view_name: str) -> Query:
+        readers_function = self.rewriter.find_read_columns
+        if self._find_read_columns:
+            self.rewriter.find_read_columns = functools.partial(self._find_read_columns, view_name)
         with name_view_in_errors(view_name):
             try:
                 query = self._bind_query(self._queries[view_name], {})
@@ -108,6 +109,8 @@ class Binder:
                     "Join to the subquery instead. A correlated one cannot be in the FROM of another, "
                     "nor have a window or DISTINCT beside GROUP BY.",
                 ) from None
+            finally:
+                self.rewriter.find_read_columns = readers_function
             _check_distinct_names([name for name, _ in query.outputs])
             return query
 
@@ -126,7 +129,7 @@ class Binder:
         for index, (name, value) in enumerate(query.outputs):
             if index in indexes:
                 term = self.rewriter.rewrite_expression(items[index], scope)
-                term = convert(TermBuilder(scope, self._sandbox), term)
+                term = convert(self.rewriter.create_builder(scope), term)
                 value = replace(
                     bind_expression(term.node, scope, self._sandbox), source_type=term.source_type
                 )
@@ -223,6 +226,9 @@ class Binder:
             starts_as_text = all(_get_output_term(branch, index).is_literal for branch in branches[:2])
             is_text = source_type is not None and source_type.kind in ("char", "citext")
             union_types.append(None if starts_as_text and is_text else source_type)
+            if len(source_types) > 1:  # The type of the union then depends on the labels.
+                enums = (item for item in source_types if item and item.kind == "enum")
+                self.rewriter.usage.enum_dependencies.update(item.labels for item in enums)
         padded = [index for index, source_type in enumerate(union_types) if source_type == PADDED_CHAR]
         branches = [self._convert_outputs(branch, padded, add_padding) for branch in branches]
         branches = [self._strip_outputs(branch, padded) for branch in branches]
@@ -235,10 +241,8 @@ class Binder:
             )
             value = Scalar.from_variable(Variable(column.name, sql_type, values[0].is_varchar))
             outputs.append((column.name, replace(value, source_type=source_type)))
-            if (unread := self.rewriter.unread_variables) and any(
-                unread.intersection(v.variables) for v in values
-            ):
-                unread.update(value.variables)
+            source_columns = map(self.rewriter.collect_source_columns, values)
+            self.rewriter.source_columns[value.variables[0]] = set().union(*source_columns)
         blocks = (branch.block for branch in branches)
         rows = build_union(
             list(zip(blocks, zip(*converted, strict=True), strict=True)), [v.variables[0] for _, v in outputs]
@@ -358,10 +362,7 @@ class Binder:
         variables = {
             c.name: Variable(c.name, c.type, c.name in table.varchar_columns) for c in table.schema.columns
         }
-        if (unread := self.rewriter.unread_variables) is not None:
-            unread.update(
-                v for n, v in variables.items() if (table.schema.label, n) not in self._read_columns
-            )
+        self.rewriter.source_columns |= {v: {(table.schema.label, n)} for n, v in variables.items()}
         values: dict[str, Scalar | ConfigError] = {
             column.name: replace(Scalar.from_variable(variables[column.name]), source_type=column.source_type)
             for column in table.schema.columns

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from contextlib import closing, suppress
-from functools import partial
+from functools import cache, partial
 
 import msgspec
 
@@ -31,7 +31,7 @@ from crossfeed.planner.rules.push_down_conditions import push_down_conditions
 from crossfeed.planner.rules.stream_stable_stages import stream_stable_stages
 from crossfeed.planner.sandbox import CLOCK_CALL, Sandbox
 from crossfeed.planner.scalar import Scalar, cast_scalar
-from crossfeed.planner.syntax import build_refusal, name_view_in_errors
+from crossfeed.planner.syntax import Node, build_refusal, name_view_in_errors
 
 _FILTER_RULES = (push_down_conditions, limit_row_numbers)
 _JOIN_RULES = (bucket_band_joins, index_range_joins, detach_left_dimensions, order_joins)
@@ -55,16 +55,31 @@ def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: Descr
 
     view_sql = translate_views(view_name, view_sql, describe_table)
     with closing(Sandbox()) as sandbox:
-        binder = Binder(parse_views(view_name, view_sql, sandbox), record_size, sandbox)
+        binder = create_binder(parse_views(view_name, view_sql, sandbox), view_sql, record_size, sandbox)
         plan = _build_plan(view_name, binder, record_size, sandbox)
-        if binder.rewriter.has_ties:
-            binder = Binder(parse_views(view_name, view_sql, sandbox), record_size, sandbox, plan.mirrors)
-            plan = _build_plan(view_name, binder, record_size, sandbox)
     row_counts = {mirror.name: sizes[mirror.table.label] for mirror in plan.mirrors}
     plan = rewrite_plan(drop_unused_joins(plan, row_counts), row_counts)
     for apply_rule in _STATE_RULES:
         plan = apply_rule(plan, row_counts)
-    return plan
+    dependencies = tuple(sorted(binder.rewriter.usage.enum_dependencies))
+    return msgspec.structs.replace(plan, enum_dependencies=dependencies)
+
+
+def create_binder(
+    queries: Mapping[str, Node], view_sql: Mapping[str, str], describe_table: DescribeTable, sandbox: Sandbox
+) -> Binder:
+    """Return a binder of the parsed `view_sql` that breaks each view's ties as that view's own plan does."""
+
+    @cache
+    def find_read_columns(view_name: str) -> set[tuple[str, str]] | None:
+        try:
+            binder = Binder(parse_views(view_name, view_sql, sandbox), describe_table, sandbox)
+            mirrors = _build_plan(view_name, binder, describe_table, sandbox).mirrors
+        except ConfigError:  # A view that is not served may have a column that cannot be stored.
+            return None
+        return {(item.table.label, column.name) for item in mirrors for column in item.table.columns}
+
+    return Binder(queries, describe_table, sandbox, find_read_columns)
 
 
 def rewrite_plan(plan: Plan, row_counts: Mapping[str, int]) -> Plan:

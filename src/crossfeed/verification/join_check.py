@@ -20,9 +20,10 @@ from crossfeed.model.errors import DataError
 from crossfeed.model.plan import Plan
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, TableDescription
 from crossfeed.model.types import get_carried_type, quote_identifier
-from crossfeed.planner.binder import Binder, DescribeTable
+from crossfeed.planner.binder import DescribeTable
 from crossfeed.planner.clauses.grouping import EXACT_SUM_FUNCTIONS
 from crossfeed.planner.dialects import translate_views
+from crossfeed.planner.planner import create_binder
 from crossfeed.planner.references import parse_views
 from crossfeed.planner.sandbox import CLOCK_CALL, Sandbox, get_catalog_name
 from crossfeed.planner.syntax import Node, get_name_path, iterate_nodes
@@ -178,7 +179,7 @@ def _create_views(
     table_names: dict[str, str] = {}
     with closing(Sandbox()) as sandbox:
         queries = parse_views(definition.name, view_sql, sandbox)
-        binder = Binder(queries, describe_table, sandbox, definition.list_read_mirrors())
+        binder = create_binder(queries, view_sql, describe_table, sandbox)
         rewritten = {definition.name: binder.bind_view(definition.name).syntax}
         is_rewritten = binder.rewriter.has_source_types or binder.rewriter.has_order_dependence
         is_rewritten |= suppress_uncaught_errors in rewrites  # The casts of text keys are explicit there.

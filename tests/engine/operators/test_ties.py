@@ -58,6 +58,34 @@ def test_tie_breaker_reads_no_further_column(sql):
     assert mirror.table.arrow_schema.names == ["id", "k", "rank", "v"]
 
 
+LOWER_VIEWS = {
+    "distinct-on": "SELECT DISTINCT ON (k) id, v, text FROM db.t ORDER BY k, rank",
+    "limit": "SELECT id, v, text FROM db.t ORDER BY rank LIMIT 4",
+    "lag": "SELECT lag(id) OVER (ORDER BY rank) * id AS id, v, text FROM db.t",
+    "as-of": "SELECT u.id, u.v, u.text FROM db.t ASOF JOIN db.u ON t.k = u.k AND t.rank >= u.rank",
+    "union": f"SELECT id, v, text FROM (FROM db.t UNION ALL FROM db.u) {FIRST}",
+    "two-levels": "SELECT id, v, text FROM numbered ORDER BY n LIMIT 2",
+}
+
+
+@pytest.mark.parametrize("sql", LOWER_VIEWS.values(), ids=LOWER_VIEWS)
+def test_reader_of_a_view_gets_its_choice_among_ties(sql, tmp_path):
+    def read_rows(mirror, shard=0):
+        return tables.read_rows(mirror)
+
+    def compute_rows(view_sql):
+        cluster = LocalCluster(plan_sql(view_sql, tables.descriptions, **views), 2)
+        cluster.apply({(item.name, 0): Changes.from_rows(read_rows(item)) for item in cluster.plan.mirrors})
+        return cluster, sorted(str(row[0]) for row in count_view_rows(cluster).elements())
+
+    tables = LiteralTables(t=(COLUMNS, 30, ROWS), u=(COLUMNS, 30, ROWS))
+    views = {"lower": sql, "numbered": "SELECT *, row_number() OVER (PARTITION BY k) AS n FROM db.t"}
+    cluster, actual = compute_rows(reader_sql := "SELECT id FROM lower")
+    assert actual == compute_rows(sql)[1]
+    describe_table = create_describer(tables.descriptions)
+    assert_verification_passes(cluster, views | {"report": reader_sql}, describe_table, read_rows, tmp_path)
+
+
 def test_verification_agrees_about_tied_rows_with_error_cells(tmp_path):
     tables = LiteralTables(t=(COLUMNS, 30, ROWS))
     descriptions = [replace(tables.descriptions[0], fallible_columns=frozenset(["v"]))]

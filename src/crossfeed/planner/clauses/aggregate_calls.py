@@ -71,7 +71,7 @@ class CallTemplate:
 
 @dataclass(frozen=True)
 class AggregateCall:
-    """A call with bound operands. Its `arguments` are NULL where `condition`, its `FILTER`, is not true.
+    """A call with bound operands. Its first argument is NULL where `condition`, its `FILTER`, is not true.
 
     If a quantile `is_reversed`, its fraction counts from the greatest value.
     """
@@ -120,9 +120,10 @@ def bind_call(state: QueryState, node: Node, bind_value: Callable[[Node], Bound]
         arguments = [value, *arguments]
     if condition:
         condition = state.bind_template("CAST($1 AS BOOLEAN)", condition)
+        # A later constant can be a parameter, such as a fraction or a separator, which must stay constant.
         arguments = [
-            guard_value(state, condition, item) if is_additive or item.value.variables else item
-            for item in arguments or [state.bind_template("true")]
+            guard_value(state, condition, item) if is_additive or index == 0 or item.value.variables else item
+            for index, item in enumerate(arguments or [state.bind_template("true")])
         ]
         order = [(guard_value(state, condition, key), direction) for key, direction in order]
     # DuckDB reads only the direction of a single sort key, and ignores it for `quantile` and in a window.

@@ -171,7 +171,7 @@ class QueryState:
                     )
                 nesting.check_comparison([term], is_ordered)
                 return bound
-            [key] = comparisons.build_keys(TermBuilder(self.scope, self.sandbox), [term], is_ordered)
+            [key] = comparisons.build_keys(self.rewriter.create_builder(self.scope), [term], is_ordered)
             return self._bind_term(key)
         sql_type = bound.value.type
         # A float within text has two forms of zero and of NaN.

@@ -1,7 +1,8 @@
 """Breaks the ties of window functions by the rows' values, so that the plan and `Query.syntax` agree.
 
-The last sort key is a hash of all columns in scope that can be computed from the view's mirrors. Rows
+The last sort key is a hash of all columns in scope that can be computed from those that the view reads. Rows
 that still tie differ in nothing that the view reads. Any other column would have to be mirrored for this.
+That view is the one whose SQL has the window, so all of its readers, which inline it, get the same rows.
 The hash has 63 bits, which leaves `TIE_BREAKER_ERROR_BIT` to the engine.
 """
 
@@ -25,9 +26,10 @@ def bind_tie_breaker(
     if is_identified_by(state.block, keys):
         return None
     rewriter = state.rewriter
-    rewriter.has_ties = rewriter.has_order_dependence = True
-    if rewriter.unread_variables is None:
+    rewriter.has_order_dependence = True
+    if rewriter.find_read_columns is None:
         return None
+    read_columns = rewriter.find_read_columns()
     columns = [
         Bound(column.value, build_column_reference(*column.path))
         for column in state.scope.columns
@@ -36,7 +38,7 @@ def bind_tie_breaker(
     columns = [
         _substitute_digest(state, item)
         for item in (columns if group_keys is None else group_keys)
-        if rewriter.unread_variables.isdisjoint(item.value.variables)
+        if read_columns is None or rewriter.collect_source_columns(item.value) <= read_columns
     ]
     # A group's key cannot fail, and its syntax may have an aggregate, which `TRY` does not accept.
     texts = (

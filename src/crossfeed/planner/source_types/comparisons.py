@@ -21,7 +21,6 @@ from crossfeed.planner.syntax import build_refusal
 _LOCALE_PATTERN = re.compile(r"(?:und|en)(?:-[A-Z]{2})?-u-ks-level([12])")
 _LEGACY_LOCALES = {"@colstrength=primary": "und-u-ks-level1", "@colstrength=secondary": "und-u-ks-level2"}
 BINARY_COLLATION = SourceType("collated", "C")
-ENUM_ORDER_FUNCTION = "enum_code"
 COLLATION_HINT = 'Write COLLATE "C" after the column to use its bytes, as in lower(name COLLATE "C").'
 
 
@@ -77,6 +76,7 @@ def convert_to_common_type(
         or (term.is_literal and _list_literal_texts(term) <= {None, *source_type.labels})
         for term in operands
     ):
+        builder.usage.enum_dependencies.add(source_type.labels)
         return list(operands), None
     if source_type.kind == "numeric":
         if (texts := convert_to_text(builder, operands)) is None:
@@ -110,6 +110,12 @@ def format_lower(source_type: SourceType, value: str) -> str:
         return f"translate({value}, '{string.ascii_uppercase}', '{string.ascii_lowercase}')"
     value = f"translate({value}, 'I\u0130', '\u0131i')" if source_type.is_turkic else value
     return f"{'unicode_lower' if source_type.case_mapping == 'full' else 'lower'}({value})"
+
+
+def format_enum_rank(labels: Sequence[str], value: str) -> str:
+    """Return the SQL for the index of `value` in `labels`. It fails for a label that was added later."""
+    # DuckDB has no enum without labels.
+    return f"enum_code(CAST({value} AS ENUM({', '.join(map(quote_literal, labels or ['']))})))"
 
 
 def _check_order(operands: Sequence[Term]) -> None:
@@ -146,9 +152,8 @@ def _build_key(builder: TermBuilder, term: Term, source_type: SourceType, is_ord
         value = _format_icu_check(value, source_type.icu_version, match[1], is_ordered)
         key = f"icu_sort_key({value}, 'und-u-ks-level{match[1]}')"
     elif source_type.kind == "enum" and is_ordered:
-        # A label that is added later fails the cast, until the view has been planned again.
-        labels = ", ".join(map(quote_literal, source_type.labels))
-        key = f"{ENUM_ORDER_FUNCTION}(CAST({value} AS ENUM({labels})))"
+        builder.usage.enum_dependencies.add(source_type.labels)
+        key = format_enum_rank(source_type.labels, value)
     elif source_type.kind == "char" and term.literal_text is not None:
         key = quote_literal(term.literal_text.rstrip(" "))
     elif source_type.kind == "char" and not term.source_type:

@@ -6,7 +6,7 @@ also what PostgreSQL's functions see of a `citext`. An expression with no such c
 
 import functools
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence, Set
 from dataclasses import replace
 
 import msgspec
@@ -37,6 +37,7 @@ from crossfeed.planner.source_types.padding import (
 from crossfeed.planner.source_types.terms import (
     Term,
     TermBuilder,
+    TypeUsage,
     format_parameters,
     get_operator_name,
     list_operands,
@@ -87,23 +88,32 @@ class ExpressionRewriter:
     Attributes:
         has_source_types: Whether any expression so far has applied an operator to such a column.
         has_order_dependence: Whether DuckDB's own result for the SQL so far can depend on the order of rows.
-        has_ties: Whether rows may tie in the order of a `row_number()` so far.
-        unread_variables: Those that need a column which no mirror has. None if the mirrors are not known yet.
+        usage: Of all expressions so far.
+        source_columns: For the variables of tables and unions, the labels and names of their source columns.
+        find_read_columns: Returns such pairs for all that the innermost view being bound reads, or None if
+            that is unknown. Without this function, ties are not broken.
         digests: The variable that stands for a long value in a tie breaker after an `unnest`.
     """
 
     def __init__(self, sandbox: Sandbox) -> None:
-        self.has_ties = False
-        self.unread_variables: set[Variable] | None = None
+        self.usage = TypeUsage()
+        self.source_columns: dict[Variable, set[tuple[str, str]]] = {}
+        self.find_read_columns: Callable[[], Set[tuple[str, str]] | None] | None = None
         self.digests: dict[Scalar, Variable] = {}
         self._sandbox = sandbox
         self._may_have_variant = False
         self.has_source_types = False
         self.has_order_dependence = False
 
+    def create_builder(self, scope: Scope) -> TermBuilder:
+        return TermBuilder(scope, self._sandbox, self.usage)
+
+    def collect_source_columns(self, value: Scalar) -> set[tuple[str, str]]:
+        return {column for variable in value.variables for column in self.source_columns.get(variable, ())}
+
     def rewrite_expression(self, node: Node, scope: Scope, is_condition: bool = False) -> Term:
         """`is_condition` allows NULL in place of false. A name that `USING` merges gets its table's name."""
-        builder = TermBuilder(scope, self._sandbox)
+        builder = self.create_builder(scope)
         if node["class"] == "COLUMN_REF":
             return self._rewrite_reference(node, builder)
         node = normalize_call(node) if node["class"] == "FUNCTION" else node
@@ -121,6 +131,10 @@ class ExpressionRewriter:
         if name in (ERASE_TYPE_FUNCTION, ASSIGN_TYPE_FUNCTION):
             self.has_source_types = True
             return _change_source_type(builder, *operands)
+        if node["class"] == "CAST" and node["type_expr"]["type_name"].upper() == "ENUM":
+            # A view in PostgreSQL's dialect already has the result of `format_enum_rank`.
+            labels = (Term(label).literal_text or "" for label in node["type_expr"]["children"])
+            self.usage.enum_dependencies.add(tuple(labels))
         self._may_have_variant |= variants.mentions_variant(node)
         if self._may_have_variant:
             operands = variants.guard_json_operands(builder, node, operands)

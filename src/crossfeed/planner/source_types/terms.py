@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from crossfeed.model.errors import ConfigError
@@ -59,12 +59,24 @@ class Term:
         return all(node["class"] == "CONSTANT" for node in nodes)
 
 
+@dataclass
+class TypeUsage:
+    """What the rewritten expressions assume about their source types.
+
+    Attributes:
+        enum_dependencies: As in `Plan`.
+    """
+
+    enum_dependencies: set[tuple[str, ...]] = field(default_factory=set)
+
+
 @dataclass(frozen=True)
 class TermBuilder:
     """Builds expressions whose column names refer to `scope`."""
 
     scope: Scope
     sandbox: Sandbox
+    usage: TypeUsage = field(default_factory=TypeUsage)
 
     def build_term(self, template: str, *operands: Term, source_type: SourceType | None = None) -> Term:
         """Return the SQL expression `template`, in which `$1` stands for the first of `operands`."""

@@ -29,12 +29,12 @@ def schemas(database):
     return database
 
 
-def plan_builds(database, *queries, other_urls=()):
+def plan_builds(database, *queries, other_urls=(), dialect="duckdb"):
     config = Config.model_validate(
         {
             "storage": {"url": "unused"},
             "sources": {"erp": {"type": "postgres", "urls": [database.url, *other_urls]}},
-            "views": {f"view_{index}": {"sql": query} for index, query in enumerate(queries)},
+            "views": {f"view_{index}": {"sql": sql, "dialect": dialect} for index, sql in enumerate(queries)},
         }
     )
     sources = SourceCatalog(config, PIPELINE_ID)
@@ -73,6 +73,39 @@ def test_output_gains_a_value_in_place_only_if_its_origin_is_certain(schemas):
     [build] = freeze_altered_builds(builds, schemas.source, True)
     assert not build.is_frozen
     assert [column.source_type.labels for column in build.plan.columns] == [("new", "paid", "lost")] * 2
+
+
+@pytest.mark.parametrize("dialect", ["duckdb", "postgres"])
+def test_new_value_outdates_exactly_the_plans_that_depend_on_its_enum(database, dialect):
+    database.execute("""
+        CREATE TYPE size AS ENUM ('s', 'l'); CREATE TYPE text_2 AS ENUM ('low', 'high');
+        ALTER TYPE text_2 RENAME TO json;  -- The analysis must declare it under another name.
+        CREATE TABLE tickets (id int PRIMARY KEY, amount numeric, size size, level public.json)""")
+    expected = {
+        "SELECT amount, size, level FROM erp.tickets": False,
+        "SELECT size > 's' AS large, 'enum_code' AS name, level FROM erp.tickets WHERE level <> 'low'": False,
+        "SELECT level FROM erp.tickets WHERE level >= 'high'": True,
+        "SELECT max(amount) AS amount, max(level) AS level FROM erp.tickets": True,
+        "SELECT rank() OVER (ORDER BY level) AS rank, level FROM erp.tickets": True,
+        "SELECT DISTINCT ON (size) size, level FROM erp.tickets ORDER BY size, level": True,
+    }
+    builds = plan_builds(database, *expected, dialect=dialect)
+    database.execute("ALTER TYPE public.json ADD VALUE 'medium' BEFORE 'high'")
+    builds = freeze_altered_builds(builds, database.source, True)
+    assert dict(zip(expected, (build.is_outdated for build in builds), strict=True)) == expected
+    assert {build.plan.columns[-1].source_type.labels for build in builds} == {("low", "medium", "high")}
+
+
+def test_plan_without_recorded_dependencies_is_outdated_by_any_new_value(schemas):
+    [build] = plan_builds(schemas, "SELECT state FROM erp.us.orders")
+    build = replace(build, plan=replace(build.plan, enum_dependencies=None))
+    schemas.execute("ALTER TYPE us.state ADD VALUE 'lost'")
+    assert freeze_altered_builds([build], schemas.source, True)[0].is_outdated
+
+
+def test_plan_cannot_have_the_last_label_as_a_constant(schemas):
+    with pytest.raises(ConfigError, match="enum_last"):
+        plan_builds(schemas, "SELECT state = enum_last(NULL::state) FROM erp.us.orders", dialect="postgres")
 
 
 @pytest.mark.parametrize(

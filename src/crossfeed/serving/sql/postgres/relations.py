@@ -77,7 +77,7 @@ class Definition(NamedTuple):
 
 def build_definitions(relations: Collection[Relation]) -> Iterator[Definition]:
     """Yield the enums that `relations` use, and then the relations, which every role may read."""
-    enum_names = _assign_enum_names(relations)
+    enum_names = assign_enum_names(relations)
     for (enum, name), oid in zip(
         enum_names.items(), _assign_oids(enum_names.values(), _FIRST_ENUM_OID), strict=True
     ):
@@ -100,7 +100,7 @@ def build_definitions(relations: Collection[Relation]) -> Iterator[Definition]:
         yield Definition(name, "; ".join(statements), drop_sql, relation, oid_sql)
 
 
-def _assign_enum_names(relations: Collection[Relation]) -> dict[SourceType, str]:
+def assign_enum_names(relations: Collection[Relation]) -> dict[SourceType, str]:
     """Return a qualified type name for each enum: its source's, with a number if that is taken."""
     taken = {relation.name for relation in relations} | {pg_type.name for pg_type in TYPES_BY_OID.values()}
     names = {}

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 
-from crossfeed.model.types import quote_literal
+from crossfeed.planner.source_types.comparisons import format_enum_rank
 from crossfeed.serving.sql.values import nodes
 from crossfeed.serving.sql.values.catalog import EnumType
 from crossfeed.serving.sql.values.expression import (
@@ -92,7 +92,7 @@ def build_sort_key(value: Expression) -> str:
     if value.type is NUMERIC and not value.precision:
         return nodes.build_exact_call("numeric_sort_key", value.sql)
     if isinstance(value.type, EnumType):
-        return f"list_position([{', '.join(map(quote_literal, value.type.labels))}], {value.sql})"
+        return f"CAST({format_enum_rank(value.type.labels, value.sql)} AS INTEGER)"
     return _build_key(value, build_sort_key)
 
 

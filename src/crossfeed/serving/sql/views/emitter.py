@@ -5,7 +5,7 @@ emitter's values are plain text where the planner has a `SourceType`, so those a
 assigned on output.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 import msgspec
@@ -14,6 +14,7 @@ from crossfeed.model.dialects import ASSIGN_TYPE_FUNCTION, ERASE_TYPE_FUNCTION
 from crossfeed.model.types import SourceType, quote_identifier, quote_literal
 from crossfeed.planner.source_types.numerics import NUMERIC as NUMERIC_SOURCE_TYPE
 from crossfeed.planner.source_types.padding import PADDED_CHAR
+from crossfeed.planner.table_names import VIEW_SCHEMA
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.traversal import walk_tree
 from crossfeed.serving.sql.emitter.context import Table
@@ -25,20 +26,26 @@ from crossfeed.serving.sql.templates.fallback import reads_session
 from crossfeed.serving.sql.templates.intervals import parse_interval
 from crossfeed.serving.sql.values.calls import Call
 from crossfeed.serving.sql.values.catalog import EnumType, Function, Volatility
+from crossfeed.serving.sql.values.comparison import build_equality_key
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, Expression, raise_unsupported
-from crossfeed.serving.wire.pg_types import NUMERIC, PgType
+from crossfeed.serving.wire.pg_types import NUMERIC, PgType, ResultColumn
 
 _TEXT_TYPES = ("text", "varchar", "name")
 _SOURCE_TYPES = {"numeric": NUMERIC_SOURCE_TYPE, "bpchar": PADDED_CHAR, "citext": SourceType("citext")}
+_MODIFIER_HEADER_BYTES = 4
 _CLOCK_TYPES = ("timestamptz", "timestamp", "date", "time")
 _INPUT_ORDER = "an aggregate, a window or a LIMIT that depends on the order of its input rows"
 _TIME_SERIES = [f"generate_series({name},{name},interval)" for name in ("timestamp", "timestamptz")]
 _AGES = [f"age({name},{name})" for name in ("timestamp", "timestamptz")]
+_LABEL_FUNCTIONS = ("enum_first", "enum_last", "enum_range")
 _DIFFERENCES = ("date_mi", "timestamp_mi", "timestamptz_mi")
 
 
 class ViewEmitter(QueryEmitter):
-    def emit_view(self, root: tree.Query, names: Sequence[str]) -> str:
+    def emit_view(
+        self, root: tree.Query, columns: Sequence[ResultColumn], enums: Mapping[str, SourceType]
+    ) -> str:
+        """`enums` has the types of the inputs, by the qualified name that they are declared with."""
         subqueries = (part.query for part in walk_tree(root) if isinstance(part, tree.QuerySource | tree.Cte))
         for query in [root, *subqueries]:  # Where a reader needs their order, `InputOrder` has repeated it.
             if isinstance(query, tree.Select) and not (query.limit or query.offset or query.distinct_keys):
@@ -47,8 +54,8 @@ class ViewEmitter(QueryEmitter):
         if self._numbered_aliases:
             raise_unsupported(_INPUT_ORDER)
         items = (
-            f"{_format_column(name, value)} AS {quote_identifier(name)}"
-            for name, value in zip(names, rows.values, strict=True)
+            f"{_format_column(column, value, enums)} AS {quote_identifier(column.name)}"
+            for column, value in zip(columns, rows.values, strict=True)
         )
         return f"{rows.with_sql}SELECT {', '.join(items)} {rows.clauses_sql}"
 
@@ -80,6 +87,8 @@ class ViewEmitter(QueryEmitter):
         is_contextual = function.volatility is Volatility.STABLE and (
             not arguments or reads_session(function)
         )
+        # As a constant in the plan, such a result would miss a value that is added later.
+        is_contextual |= function.name in _LABEL_FUNCTIONS
         if is_contextual or function.volatility is Volatility.VOLATILE:
             raise_unsupported(f"the non-deterministic function {function.signature}")
         if function.name in _DIFFERENCES and any("now()" in item.sql for item in arguments):
@@ -135,17 +144,19 @@ def _require_finite(time: Expression) -> str:
     return f"CASE WHEN isinf({time.sql}) THEN {INFINITY_ERROR} ELSE {time.sql} END"
 
 
-def _format_column(name: str, value: Expression) -> str:
+def _format_column(column: ResultColumn, value: Expression, enums: Mapping[str, SourceType]) -> str:
     """Return `value` in a stored type that a gateway serves as the type of `value`."""
     pg_type = value.type
     if value.precision and not value.scale_sql:
         return f"CAST({value.sql} AS {value.duckdb_type})"
     if isinstance(pg_type, EnumType):
-        return _assign_type(value.sql, SourceType("enum", pg_type.name, pg_type.labels))
+        return _assign_type(value.sql, enums[f"{VIEW_SCHEMA}.{quote_identifier(pg_type.name)}"])
+    if pg_type.name == "bpchar" and (length := column.type_modifier - _MODIFIER_HEADER_BYTES) > 0:
+        return _assign_type(build_equality_key(value), SourceType("char", length=length))
     if source_type := _SOURCE_TYPES.get(pg_type.name):
         return _assign_type(format_output(value), source_type)
     if pg_type.name in ("json", "jsonb"):
         return f"CAST({value.sql} AS JSON)"
     if (pg_type.element or pg_type).name not in (*NATIVE_TYPES, *_TEXT_TYPES):
-        raise_unsupported(f'the type {pg_type.sql_name} of the column "{name}"')
+        raise_unsupported(f'the type {pg_type.sql_name} of the column "{column.name}"')
     return value.sql

@@ -29,7 +29,7 @@ from crossfeed.serving.sql.analysis.scalars import ASCII_COLLATION_OIDS
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
 from crossfeed.serving.sql.postgres.analyzer import Analysis, Analyzer, Caller
 from crossfeed.serving.sql.postgres.clock import ClockWordReplacer
-from crossfeed.serving.sql.postgres.relations import VARCHAR_TYPE, Relation
+from crossfeed.serving.sql.postgres.relations import VARCHAR_TYPE, Relation, assign_enum_names
 from crossfeed.serving.sql.postgres.server import PostgresServer
 from crossfeed.serving.sql.views.emitter import ViewEmitter, erase_type
 from crossfeed.serving.sql.views.rewrites import rewrite_for_planner
@@ -122,7 +122,8 @@ def _emit_view(analyzer: Analyzer, sql: str, tables: Sequence[InputTable]) -> Tr
     _check_output_collations(analysis)
     query = convert_tree(analysis.tree_text, analysis.sql, analysis.catalog)
     emitter = ViewEmitter(query.catalog, TranslationContext(inputs, fetch_rows, _SETTINGS, ""))
-    result = emitter.emit_view(query.root, [column.name for column in analysis.columns])
+    enums = {name: enum for enum, name in assign_enum_names(tables_by_relation).items()}
+    result = emitter.emit_view(query.root, analysis.columns, enums)
     for oid, relation in analysis.relations.items():
         table = tables_by_relation[relation]
         for name, reason in table.refusals:
