@@ -20,7 +20,12 @@ from crossfeed.catalog.groups import assign_groups, is_in_configured_group
 from crossfeed.catalog.input_digests import assign_input_digests
 from crossfeed.catalog.isolated_builds import isolate_successor
 from crossfeed.catalog.origins import add_origin_builds, choose_origins
-from crossfeed.catalog.outdated_plans import PLANNER_VERSION, has_outdated_plan, lacks_error_columns
+from crossfeed.catalog.outdated_plans import (
+    PLANNER_VERSION,
+    has_misplanned_sql,
+    has_outdated_plan,
+    lacks_error_columns,
+)
 from crossfeed.catalog.planning_errors import is_caused_by_change
 from crossfeed.catalog.position_scopes import assign_position_scopes
 from crossfeed.catalog.source_catalog import SourceCatalog, merge_tables
@@ -89,6 +94,8 @@ class _Reconciliation:
             for mirror in () if is_loaded_mirror else find_reconfigured_mirrors(config, definition):
                 cause = f"the configuration of table {mirror.table.label} has changed"
                 definition = freeze_build(definition, mirror, cause)
+            if self._has_misplanned_sql(definition):
+                definition = replace(definition, is_outdated=True)
             self._definitions.append(definition)
         self._definitions = narrow_shared_mirrors(self._definitions, stored)
 
@@ -203,11 +210,17 @@ class _Reconciliation:
     def _freeze_if_incorrect(self, definition: ViewDefinition) -> ViewDefinition:
         """Stop a build that has no successor, if it might publish wrong rows until the user acts."""
         mirror = definition.plan.mirrors[0]
-        if definition.is_outdated:
+        is_misplanned = self._has_misplanned_sql(definition)
+        if definition.is_outdated and not is_misplanned:
             return freeze_build(definition, mirror, "the type or the collation of a column has changed")
-        if not definition.is_frozen and has_outdated_plan(definition) and self._is_sql_refused(definition):
+        is_misplanned |= has_outdated_plan(definition)
+        if not definition.is_frozen and is_misplanned and self._is_sql_refused(definition):
             return freeze_build(definition, mirror, "the plan of an earlier release may give wrong rows")
         return definition
+
+    def _has_misplanned_sql(self, definition: ViewDefinition) -> bool:
+        is_configured = definition.sql_digest == self._sql_digests.get(definition.name)
+        return is_configured and has_misplanned_sql(definition, self._config.view_sql)
 
     def _is_sql_refused(self, definition: ViewDefinition) -> bool:
         """Return whether the planner rejects the view, although its sources describe all of its tables."""
