@@ -10,12 +10,11 @@ from collections.abc import Mapping
 
 from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.engine.relations.layout import build_layouts, get_lineage_name
-from crossfeed.model.dialects import PostgresSql
 from crossfeed.model.operations import Aggregate, TopRows, UnionAll, Window
 from crossfeed.model.plan import Plan
+from crossfeed.model.types import covers_source_type
 from crossfeed.planner.dimensions import find_range_inputs
 from crossfeed.planner.references import list_views
-from crossfeed.planner.source_types.padding import PADDED_CHAR
 from crossfeed.storage.records import ViewDefinition
 
 PLANNER_VERSION = 4
@@ -30,6 +29,7 @@ _UNFILTERED_PATTERN = re.compile(
     r"\b(any_value|median|mad|quantile\w*|percentile_\w+|stddev\w*|variance|(co)?var_\w+|corr)\b",
     re.IGNORECASE,
 )
+_REWRITTEN_PATTERN = re.compile(r"""\b(numeric_input|translate|rtrim)"?\(|'\s*[-+]?(\d*\.\d|\d+[eE]-\d)""")
 _MAX_ID_FACTOR = 1 << 16  # Each nested union multiplied the row ids by its number of inputs.
 
 
@@ -54,13 +54,37 @@ def has_misplanned_sql(definition: ViewDefinition, view_sql: Mapping[str, str]) 
         return False
     plan, texts = definition.plan, [view_sql[name] for name in list_views(definition.name, view_sql)]
     has_ties = any(isinstance(item, TopRows | Window) and item.has_tie_breaker for item in plan.stages)
-    has_padding = any(column.source_type == PADDED_CHAR for column in plan.columns)
-    return (
-        any(_FILTER_PATTERN.search(sql) and _UNFILTERED_PATTERN.search(sql) for sql in texts)
-        or (has_ties and len(texts) > 1)  # The reader's own columns broke the ties of the view that it reads.
-        # PostgreSQL's dialect lost the length of a `char(n)`.
-        or (has_padding and any(isinstance(sql, PostgresSql) for sql in texts))
+    if has_ties and len(texts) > 1:  # The reader's own columns broke the ties of the view that it reads.
+        return True
+    return any(_FILTER_PATTERN.search(sql) and _UNFILTERED_PATTERN.search(sql) for sql in texts)
+
+
+def has_outdated_expressions(definition: ViewDefinition, current_plan: Plan) -> bool:
+    """Like `has_outdated_plan`, for the faults that only the `current_plan` for the same SQL shows."""
+    if definition.planner_version >= 4:
+        return False
+    plan = definition.plan
+    types = {column.name: column.source_type for column in plan.columns}
+    has_other_types = any(
+        not covers_source_type(types.get(item.name, item.source_type), item.source_type)
+        for item in current_plan.columns
     )
+    return has_other_types or _collect_rewritten_sql(plan) != _collect_rewritten_sql(current_plan)
+
+
+def _collect_rewritten_sql(plan: Plan) -> set[str]:
+    """Return the expressions that may parse a number, fold case or strip padding, without their arguments."""
+    expressions = [
+        part
+        for stage in plan.join_stages
+        for item in (
+            stage.filter,
+            *(j.condition for j in stage.joins),
+            *(o.expression for o in stage.outputs),
+        )
+        for part in (item.list_conjuncts() if item else ())
+    ]
+    return {item.format_sql(lambda _: "") for item in expressions if _REWRITTEN_PATTERN.search(item.sql)}
 
 
 def _may_have_missed_labels(plan: Plan) -> bool:

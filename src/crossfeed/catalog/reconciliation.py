@@ -23,6 +23,7 @@ from crossfeed.catalog.origins import add_origin_builds, choose_origins
 from crossfeed.catalog.outdated_plans import (
     PLANNER_VERSION,
     has_misplanned_sql,
+    has_outdated_expressions,
     has_outdated_plan,
     lacks_error_columns,
 )
@@ -109,7 +110,8 @@ class _Reconciliation:
                         self._outdated_builds.add(item.build)
 
     def add_error_columns(self) -> None:
-        """Replace each build of an earlier release that lacks an error column, or has a blocking error.
+        """Replace each build of an earlier release that lacks an error column, has a blocking error, or
+        has an expression that this release rewrites.
 
         This release may not need the value that failed. The other builds are marked as checked.
         """
@@ -118,7 +120,7 @@ class _Reconciliation:
                 record = self._stored.records.get(item.build)
                 is_blocked = record is not None and record.latest.errors.blocking.count > 0
                 with suppress(CrossfeedError):  # It is tried again.
-                    if is_blocked or lacks_error_columns(item, self._sources):
+                    if is_blocked or lacks_error_columns(item, self._sources) or self._is_rewritten(item):
                         self._add_build(self._plan_build(item.name))
                         self._definitions[index] = replace(item, is_outdated=True)
                     else:
@@ -217,6 +219,13 @@ class _Reconciliation:
         if not definition.is_frozen and is_misplanned and self._is_sql_refused(definition):
             return freeze_build(definition, mirror, "the plan of an earlier release may give wrong rows")
         return definition
+
+    def _is_rewritten(self, definition: ViewDefinition) -> bool:
+        """SQL that is now refused keeps its plan, unless `has_outdated_plan` recognizes that."""
+        try:
+            return has_outdated_expressions(definition, self._plan_build(definition.name).plan)
+        except ConfigError:
+            return False
 
     def _has_misplanned_sql(self, definition: ViewDefinition) -> bool:
         is_configured = definition.sql_digest == self._sql_digests.get(definition.name)
