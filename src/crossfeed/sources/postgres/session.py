@@ -155,7 +155,7 @@ class PostgresSession(SourceSession):
                 part = part or LogPart(Messages.from_bytes(), self._lsn if self._checkpoint else None)
             with self._pool.acquire_reserved() as connection:
                 if snapshot := self._blocked.check_catalog(connection, part.messages):
-                    self._monitor.skip_unobserved_positions(connection, part.lsn or self._lsn)
+                    self._monitor.skip_unobserved_positions(connection, self._lsn, part.lsn or self._lsn)
             self._check_stale_decoder()
             if snapshot is None or self._monitor.partitions.removals:
                 self._delayed_parts.append(part)
@@ -164,6 +164,9 @@ class PostgresSession(SourceSession):
             if not self._gate.wait_for_part(part, snapshot, duration):
                 self._delayed_parts.append(part)
                 return self._repeat_checkpoint()
+            if not snapshot.is_visible(snapshot.widen_xids(part.messages.read_xids())).all():
+                self._delayed_parts.append(part)  # The catalog may lack the DDL of an awaited commit.
+                return self.read_log(duration)
             changes, logged = self._decode_changes(part.messages, snapshot)
             self._lsn = part.lsn or self._lsn
             if part.lsn:

@@ -32,6 +32,15 @@ SELECT coalesce(max(oid), 0), md5(coalesce(string_agg(name, ',' ORDER BY oid), '
     md5(coalesce(string_agg(name, ',' ORDER BY oid) FILTER (WHERE oid <= %s), ''))
 FROM (SELECT oid::int8, oid || ' ' || oid::{type_name} FROM {objects}) AS objects(oid, name)
 """
+# Most names include that of a schema. Only a superuser can read pg_authid, but its writers keep their locks.
+_MODIFYING_XIDS_QUERY = (
+    "SELECT xmax::text::int8 FROM pg_namespace UNION SELECT xmax::text::int8 FROM {objects}"
+)
+_ROLE_XIDS_QUERY = """
+WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
+SELECT transactionid::text::int8 FROM locks WHERE locktype = 'transactionid' AND virtualtransaction IN (
+    SELECT virtualtransaction FROM locks WHERE relation = 'pg_authid'::regclass AND mode = 'RowExclusiveLock')
+"""
 
 
 class ObjectNames(msgspec.Struct, frozen=True):
@@ -45,6 +54,13 @@ def find_name_types(type_oid: int, types: Mapping[int, CatalogType]) -> set[str]
     """Return the OID alias types whose names are part of the text of the type `type_oid`."""
     names = {item.name for item in iterate_members(type_oid, types) if item.oid < FIRST_USER_OID}
     return {"regrole" if name == "aclitem" else name for name in names} & _OBJECTS.keys()
+
+
+def fetch_modifying_xids(connection: Connection, type_name: str) -> list[int]:
+    """Return 32-bit xids that include each open transaction which has modified an object of `type_name`."""
+    is_role = type_name == "regrole"
+    statement = _ROLE_XIDS_QUERY if is_role else _MODIFYING_XIDS_QUERY.format(objects=_OBJECTS[type_name])
+    return [xid for (xid,) in connection.query(statement)]
 
 
 def fetch_object_names(

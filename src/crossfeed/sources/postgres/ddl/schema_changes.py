@@ -6,7 +6,8 @@ That is sufficient for two reasons:
 - The comparison uses OIDs and the xids of catalog rows, which also show a change that was reverted.
 - The catalog is read after the log, so it shows each DDL statement before the checkpoint, unless that
   statement's commit is logged but not yet visible. So `blocked_tables` holds back a table while a transaction
-  that could be in that state has modified one of its catalog rows.
+  that could be in that state has modified one of its catalog rows, or has one of the `ddl_locks`. A
+  transaction with logged rows needs neither, because it is decoded only with a reading that shows it.
 
 A partition can be made unlogged, written and made logged again, which leaves only a new file. So a
 partition's new file counts as harmful unless it provably comes from VACUUM FULL, CLUSTER or TRUNCATE.
@@ -39,8 +40,13 @@ from crossfeed.sources.postgres.ddl.catalog_differences import (
     may_have_reverted_change,
 )
 from crossfeed.sources.postgres.ddl.childless_positions import probe_childless_lsn
+from crossfeed.sources.postgres.ddl.ddl_locks import DdlLocks, fetch_ddl_locks
 from crossfeed.sources.postgres.ddl.invalidations import InvalidationProbe
-from crossfeed.sources.postgres.ddl.object_names import fetch_object_names, find_name_types
+from crossfeed.sources.postgres.ddl.object_names import (
+    fetch_modifying_xids,
+    fetch_object_names,
+    find_name_types,
+)
 from crossfeed.sources.postgres.ddl.partition_monitor import PartitionMonitor
 from crossfeed.sources.postgres.log.pgoutput import Relation
 from crossfeed.sources.postgres.schema.catalog import (
@@ -55,19 +61,9 @@ from crossfeed.sources.postgres.schema.tables import (
     check_source_types,
     check_table,
 )
-from crossfeed.sources.postgres.values.types import iterate_members
+from crossfeed.sources.postgres.values.types import CatalogType, iterate_members
 
 _IDLE_READING_INTERVAL_SECONDS, _MAX_READING_INTERVAL_SECONDS = 1.0, 5.0
-# Creating or attaching a partition modifies no catalog row that is visible before its commit.
-_PARTITION_LOCKS_QUERY = """
-SELECT unnest(array_agg(relation::int8) FILTER (
-    WHERE relation = ANY(%s::oid[]) AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')))
-FROM pg_locks
-WHERE locktype = 'relation' AND granted
-  AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-GROUP BY virtualtransaction
-HAVING bool_or(mode = 'AccessExclusiveLock')
-"""
 # ALTER SCHEMA RENAME holds this lock until its commit is visible. GRANT updates the same row, and does not.
 _SCHEMA_RENAME_QUERY = """
 SELECT 1 FROM pg_locks WHERE relation = 'pg_namespace'::regclass AND mode = 'RowExclusiveLock'
@@ -148,20 +144,16 @@ class SchemaMonitor:
 
         If a table's partitions may be changing, the catalog is read only with `ignores_locks`.
         """
+        locks = fetch_ddl_locks(connection) if self._needs_locks() else None
         tables = self.schema.catalog.tables
-        parent_oids = {
-            name: {relation.oid for relation in table.relations if relation.kind == "p" or table.children}
-            for name, table in tables.items()
-        }
-        altered_names = set()
-        # Locks are released after the commit is visible, so they must be read before the catalog.
-        if all_oids := list(set().union(*parent_oids.values())):
-            locked_oids = {oid for (oid,) in connection.query(_PARTITION_LOCKS_QUERY, [all_oids])}
-            altered_names = {name for name, oids in parent_oids.items() if oids & locked_oids}
+        altered_names = {name for name in tables if locks and locks.may_change_partitions(tables[name])}
         if altered_names and not ignores_locks:
             return None, altered_names
         previous, previous_lsn = self.schema.catalog, self._reading.flush_lsn
         self._refresh_catalog(connection)
+        if locks is None and self._needs_locks():
+            locks = fetch_ddl_locks(connection)
+            self._refresh_catalog(connection)
         self._check_invalidations(connection)
         self.partitions.check_detach_attempts(connection, self._reading)
         while self.new_table_names:
@@ -170,8 +162,8 @@ class SchemaMonitor:
             for table in self._tables:
                 check_source_types(connection.context.label, self.schema.catalog, table)
             self._check_filters(connection)
-        self._check_object_names(connection)
-        altered_names |= self._find_altered_tables(connection)
+        altered_names |= self._find_locked_tables(locks) if locks else set()
+        altered_names |= self._find_altered_tables(connection, self._check_object_names(connection))
         if not altered_names:
             self._verified_lsn = previous_lsn
         return self._reading.snapshot, altered_names
@@ -191,14 +183,17 @@ class SchemaMonitor:
         is_idle = time.monotonic() - self._read_at > _IDLE_READING_INTERVAL_SECONDS
         return is_idle and (self._has_partitions() or bool(self.schema.rename_ranges))
 
-    def skip_unobserved_positions(self, connection: Connection, lsn: int) -> None:
-        """Call after each successful `check_catalog`, with the `lsn` that the log has reached."""
-        self._log_lsn = lsn
+    def skip_unobserved_positions(self, connection: Connection, start_lsn: int, end_lsn: int) -> None:
+        """Call after each successful `check_catalog`, with the bounds of the part that is to be decoded.
+
+        That part may still be split, so only a head at `start_lsn` shows that no position was unobserved.
+        """
+        self._log_lsn = end_lsn
         previous_read_at, self._read_at = self._read_at, time.monotonic()
         if (
             self._read_at - previous_read_at > _MAX_READING_INTERVAL_SECONDS
             and self._has_partitions()
-            and (head_lsn := fetch_head_lsn(connection)) > lsn
+            and (head_lsn := fetch_head_lsn(connection)) > start_lsn
         ):
             self.min_checkpoint_lsn = head_lsn
 
@@ -254,6 +249,39 @@ class SchemaMonitor:
             item.root.kind == "p" or item.root.has_subclass for item in self.schema.catalog.tables.values()
         )
 
+    def _needs_locks(self) -> bool:
+        """Return whether `ddl_locks` can show more than the last reading. Otherwise they are not queried."""
+        tables = self.schema.catalog.tables
+        return self._has_partitions() or any(
+            self._may_be_parent(tables[name]) or any(item.kind == "c" for item in self._iterate_types(name))
+            for name in self.schema.columns
+        )
+
+    def _may_be_parent(self, table: CatalogTable) -> bool:
+        """A first child replaces the table's row in `pg_class`, unless a former one has left its flag."""
+        return table.root.has_subclass or bool(self._select_recent_xids([table.root.xmax]))
+
+    def _find_locked_tables(self, locks: DdlLocks) -> set[str]:
+        tables = self.schema.catalog.tables
+        return {
+            name
+            for name in self.schema.columns
+            if locks.may_change_rows(
+                tables[name], self._iterate_types(name), self._may_be_parent(tables[name])
+            )
+        }
+
+    def _iterate_types(self, table_name: str) -> Iterator[CatalogType]:
+        """Yield the types of the table's captured columns, and the types inside them."""
+        catalog = self.schema.catalog
+        for name in self.schema.columns[table_name]:
+            yield from iterate_members(catalog.tables[table_name].columns[name].type_oid, catalog.types)
+
+    def _select_recent_xids(self, xids: Iterable[int]) -> set[int]:
+        """Return those 32-bit `xids`, widened, that may have been running at the last reading."""
+        snapshot = self._reading.snapshot
+        return {xid for xid in snapshot.widen_xids(list(filter(None, xids))).tolist() if xid >= snapshot.xmin}
+
     def _check_filters(self, connection: Connection) -> None:
         for table in self._tables:
             if omits_needed_rows(connection, self.schema.catalog, table):
@@ -272,8 +300,9 @@ class SchemaMonitor:
             if self._read_at != float("-inf"):  # `skip_unobserved_positions` covers the first reading.
                 self._skip_recent_positions(connection)
 
-    def _check_object_names(self, connection: Connection) -> None:
-        catalog, table_names = self.schema.catalog, dict[str, set[str]]()
+    def _check_object_names(self, connection: Connection) -> dict[str, list[int]]:
+        """Return by table name the transactions that may be renaming an object that a value names."""
+        catalog, table_names, xids = self.schema.catalog, dict[str, set[str]](), dict[str, list[int]]()
         for name, column_names in self.schema.columns.items():
             for column_name in column_names:
                 type_oid = catalog.tables[name].columns[column_name].type_oid
@@ -281,11 +310,14 @@ class SchemaMonitor:
                     table_names.setdefault(type_name, set()).add(name)
         previous, self.schema.object_names = self.schema.object_names, {}
         for type_name, names in sorted(table_names.items()):
+            modifying_xids = fetch_modifying_xids(connection, type_name)
             current, has_changed = fetch_object_names(connection, type_name, previous.get(type_name))
             self.schema.object_names[type_name] = current
+            xids |= {name: xids.get(name, []) + modifying_xids for name in names}
             for name in names if has_changed else ():
                 self.min_checkpoint_lsn = fetch_head_lsn(connection)
                 self.add_gap(name, f"an object that a {type_name} value may name was renamed or dropped")
+        return xids
 
     def _forget_empty_partitions(self, table_name: str) -> None:
         relations = self.schema.catalog.tables[table_name].relations
@@ -298,19 +330,14 @@ class SchemaMonitor:
         self._reading = fetch_catalog(connection, [table.name for table in self._tables], self._reading)
         self._accept_catalog(connection)
 
-    def _find_altered_tables(self, connection: Connection) -> set[str]:
+    def _find_altered_tables(self, connection: Connection, naming_xids: dict[str, list[int]]) -> set[str]:
         """Return the tables with DDL that the last reading lacks, and whose commit may be in the log."""
-        tables, snapshot = self.schema.catalog.tables, self._reading.snapshot
-
-        def select_recent_xids(xids: Iterable[int]) -> set[int]:
-            return {
-                xid for xid in snapshot.widen_xids(list(filter(None, xids))).tolist() if xid >= snapshot.xmin
-            }
-
+        tables = self.schema.catalog.tables
         table_xids = {
-            name: select_recent_xids(self._list_modifying_xids(name)) for name in self.schema.columns
+            name: self._select_recent_xids([*self._list_modifying_xids(name), *naming_xids.get(name, ())])
+            for name in self.schema.columns
         }
-        schema_xids = {name: select_recent_xids(tables[name].name_xmaxes[1:]) for name in table_xids}
+        schema_xids = {name: self._select_recent_xids(tables[name].name_xmaxes[1:]) for name in table_xids}
         if not (all_xids := set().union(*table_xids.values(), *schema_xids.values())):
             return set()
         # A transaction that is in progress after this query had not released its locks before it.
@@ -328,10 +355,8 @@ class SchemaMonitor:
         table = catalog.tables[table_name]
         if catalog.publication:
             yield catalog.publication.xmax
-        for column in (table.columns[name] for name in self.schema.columns[table_name]):
-            yield column.xmax
-            for member in iterate_members(column.type_oid, catalog.types):
-                yield from member.enum_xmaxes
+        yield from (table.columns[name].xmax for name in self.schema.columns[table_name])
+        yield from (xid for item in self._iterate_types(table_name) for xid in item.enum_xmaxes)
         yield from table.name_xmaxes[:1]
         yield from (relation.link_xmax for relation in table.relations)
         if table.membership:

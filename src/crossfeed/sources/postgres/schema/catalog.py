@@ -92,7 +92,7 @@ WITH RECURSIVE roots AS (
             'persistence', relpersistence, 'replica_identity', relreplident,
             'file_node', relfilenode::int8, 'toast_oid', reltoastrelid::int8,
             'link_xmin', tree.xmin::text::int8, 'link_xmax', tree.xmax::text::int8,
-            'has_subclass', relhassubclass, 'xmin', c.xmin::text::int8,
+            'has_subclass', relhassubclass, 'xmin', c.xmin::text::int8, 'xmax', c.xmax::text::int8,
             'has_truncated_file', EXISTS (
                 SELECT FROM pg_index JOIN pg_class i ON i.oid = indexrelid
                 WHERE indrelid = c.oid AND i.relfilenode::int8 = c.relfilenode::int8 + 1),
@@ -201,7 +201,8 @@ class CatalogRelation(msgspec.Struct, frozen=True):
     columns, with an empty name for an expression, or for a column with its own operator class or collation.
     `membership` is the relation's own. The tables of an inheritance tree are published one by one.
     `has_subclass` stays set after the last child has left, until the table is analyzed. Setting and clearing
-    it both change `xmin`, which is 0 if an earlier release stored the row.
+    it both change `xmin`, which is 0 if an earlier release stored the row. Until that is visible,
+    they show in `xmax`.
 
     `has_truncated_file` is set if an index has the next file node. File nodes come from the OID counter, and
     TRUNCATE gives consecutive ones to a table without a TOAST table and to its first index. Between those
@@ -227,6 +228,7 @@ class CatalogRelation(msgspec.Struct, frozen=True):
     xmin: int = 0
     generated_columns: tuple[str, ...] = ()
     has_truncated_file: bool = False
+    xmax: int = 0
 
     @property
     def is_publishable(self) -> bool:
