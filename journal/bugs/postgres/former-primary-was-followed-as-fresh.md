@@ -1,5 +1,7 @@
 # A former primary was followed as fresh
 
+> Superseded in part by [DATA-19](wait-for-followed-a-former-primary.md).
+
 If a standby was promoted while capture could not reach it, and the former primary stayed writable, views missed every new write and said
 `fresh`. To capture that equals a dead standby, which must not stop views. So it cannot fail closed, but it can stop claiming a lag.
 While a host of the URL neither answers nor streams from the connected primary, the lag is unknown, and the message names the host.

@@ -1,5 +1,7 @@
 # The timeout for a late standby did not bound the delay
 
+> Superseded in part by [DATA-5](outage-counted-as-standby-delay.md).
+
 Capture waits up to 30 s for a standby in the URL. A review of that wait found four ways to wait for longer, and one to give up too early.
 Each has a test in `tests/sources/postgres/failover/test_standbys.py` that failed first.
 

@@ -133,9 +133,7 @@ class ValkeyConfig(BaseSourceConfig):
 
     Attributes:
         replica_timeout_seconds: How long a change waits for one replica's acknowledgement before it is
-            published. The default is 30 with Sentinel or a cluster. Otherwise it is 0, which saves up to a
-            second of lag, since nothing is known to promote a replica. Set it if something else does
-            (journal/bugs/valkey/failover-removes-served-rows.md).
+            published. 0 waits for no replica, which saves up to a second of lag if none is ever promoted.
         replica_catch_up_seconds: How long the URL's replica may advance without reaching the position, after
             a change of its replication ID and without `INFO` on its primary, before it is scanned. Views then
             resume by themselves after that primary's crash. It is off, because a slower replica reverts rows.
@@ -146,7 +144,7 @@ class ValkeyConfig(BaseSourceConfig):
 
     type: Literal["valkey"]
     tables: dict[str, ValkeyTableConfig] = {}
-    replica_timeout_seconds: float | None = Field(default=None, ge=0)
+    replica_timeout_seconds: float = Field(default=30, ge=0)
     replica_catch_up_seconds: float | None = Field(default=None, gt=0)
     min_replicas_to_write: int | None = Field(default=None, ge=1)
 

@@ -78,11 +78,8 @@ class SourceSession(ABC):
         return ""
 
     def is_head_sufficient(self) -> bool:
-        """Return whether `crossfeed.wait_for` may rely on the last `fetch_head`.
-
-        It stays true if the lag is unknown only through an ordinary fault, such as a dead standby.
-        """
-        return True
+        """Return whether `crossfeed.wait_for` may rely on the `fetch_head` that has just returned."""
+        return not self.describe_unknown_lag()
 
     @abstractmethod
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:

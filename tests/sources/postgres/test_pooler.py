@@ -66,3 +66,11 @@ def test_proxy_that_only_replaces_the_cancellation_key_is_accepted(orders, monke
     with orders.replicate("orders", source=source) as replica:
         orders.execute("DELETE FROM orders WHERE id = 1")
         orders.assert_replicated(replica)
+
+
+def test_pooler_that_reports_the_real_pid_is_refused(tmp_path, orders, monkeypatch):
+    with PgBouncer(tmp_path, orders.url, pool_mode="transaction") as pooler:
+        [(server_pid,)] = execute_sql(pooler.url, "SELECT pg_backend_pid()")
+        monkeypatch.setattr(psycopg.ConnectionInfo, "backend_pid", server_pid)
+        with pytest.raises(ConfigError, match="connection pooler"):
+            create_postgres_source(pooler.url).fetch_identity([])

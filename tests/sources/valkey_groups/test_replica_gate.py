@@ -52,7 +52,7 @@ def group(request, tmp_path, monkeypatch):
             primary, standby = (stack.enter_context(build_server(tmp_path / name)) for name in "ab")
             run_commands(connect(primary), "CONFIG SET repl-diskless-sync-delay 0")
             run_commands(connect(standby), f"REPLICAOF 127.0.0.1 {primary.port}")
-            group = Group(primary, standby, primary.url, {"replica_timeout_seconds": 30})
+            group = Group(primary, standby, primary.url, {})
         wait_until(lambda: connect(group.standby).info("replication").get("master_link_status") == "up")
         if request.param == "sentinel":
             group.sentinel = stack.enter_context(SentinelServer(tmp_path / "sentinel", group.primary))
@@ -101,6 +101,31 @@ def test_published_write_survives_a_failover(group):
         replica.catch_up()
         assert replica.rows["tiers"] == published_rows and list(published_rows) == [(1,)]
         assert replica.checkpoint.position.generation == generation
+
+
+@pytest.mark.parametrize("group", ["standalone"], indirect=True)
+def test_other_replica_is_awaited_if_the_url_leads_to_a_replica(group, tmp_path):
+    with build_server(tmp_path / "c") as sibling:
+        run_commands(connect(sibling), f"REPLICAOF 127.0.0.1 {group.primary.port}")
+        wait_until(lambda: connect(sibling).exists("tier:1"))
+        with start_replica(sibling.url) as replica:
+            replica.catch_up()
+            disconnect_standby(group)
+            assert_write_is_held(group, replica, 2)
+            connect(group.standby).config_set("masterauth", "")
+            replica.catch_up()
+            assert (2,) in replica.rows["tiers"]
+
+
+@pytest.mark.parametrize("group", ["standalone"], indirect=True)
+def test_retired_replica_is_forgotten_after_the_timeout(group):
+    with start_replica(group.url, settings={"replica_timeout_seconds": 2}) as replica:
+        replica.catch_up()
+        group.standby.kill()
+        run_commands(connect(group.primary), "HSET tier:2 points 2")
+        replica.catch_up()
+        assert (2,) in replica.rows["tiers"]
+        assert "replica" not in (replica.source.context.waits.describe_overdue() or "")
 
 
 @pytest.mark.parametrize("group", ["sentinel", "cluster"], indirect=True)

@@ -34,8 +34,9 @@ from crossfeed.sources.postgres.ddl.partition_log import PartitionLog, discard_e
 from crossfeed.sources.postgres.ddl.schema_changes import SchemaMonitor
 from crossfeed.sources.postgres.failover.commit_gate import CommitGate
 from crossfeed.sources.postgres.failover.primary_monitor import PrimaryMonitor
+from crossfeed.sources.postgres.failover.reported_standbys import ReportedStandbys
 from crossfeed.sources.postgres.failover.restores import Marker, check_restore, emit_marker
-from crossfeed.sources.postgres.failover.url_hosts import StandbyState
+from crossfeed.sources.postgres.failover.standby import StandbyState
 from crossfeed.sources.postgres.log import slot
 from crossfeed.sources.postgres.log.log_reader import LogReader
 from crossfeed.sources.postgres.log.moved_rows import Key, MovedRows
@@ -87,6 +88,7 @@ class SessionState(msgspec.Struct, frozen=True):
         deferred_names: The tables whose changes the log omits. See `deferred_tables`.
         writer_xids: See `BlockedTables`.
         standbys: By `UrlHost.name`.
+        reported_standbys: By their names on the primary.
     """
 
     format_version: int
@@ -95,6 +97,7 @@ class SessionState(msgspec.Struct, frozen=True):
     deferred_names: list[str] = []
     writer_xids: dict[str, list[int]] = {}
     standbys: dict[str, StandbyState] = {}
+    reported_standbys: dict[str, StandbyState] = {}
 
 
 class PostgresSession(SourceSession):
@@ -126,7 +129,9 @@ class PostgresSession(SourceSession):
         try:
             with self._pool.acquire_reserved() as connection:
                 self._start_capture(connection, state)
-            self._primary_monitor = PrimaryMonitor(self._pool, state.standbys)
+            self._primary_monitor = PrimaryMonitor(
+                self._pool, state.standbys, ReportedStandbys(state.reported_standbys)
+            )
         except BaseException:
             self.close()
             raise
@@ -197,6 +202,9 @@ class PostgresSession(SourceSession):
 
     def describe_unknown_lag(self) -> str:
         return self._primary_monitor.describe_unknown_lag()
+
+    def is_head_sufficient(self) -> bool:
+        return self._primary_monitor.rule_out_promotion()
 
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
         with self._context.meter.attribute_to("backfill"), self._pool.acquire() as connection:
@@ -322,6 +330,8 @@ class PostgresSession(SourceSession):
         slot.check_log_identity(
             self._context.label, token.log_identity, self._lsn, self._log_identity, end_lsn
         )
+        if token.log_identity.timeline != self._log_identity.timeline:  # One of them is now the primary.
+            state.reported_standbys.clear()
         slot.check_slot(connection, self._lsn)
         self._monitor = SchemaMonitor(connection, self._request.tables, state.schema)
         self._deferred.check_prerequisites(connection, state.schema.catalog)
@@ -497,7 +507,8 @@ class PostgresSession(SourceSession):
                 inexact_keys,
                 sorted(self._deferred.errors),
                 self._blocked.writer_xids,
-                self._primary_monitor.get_standby_states(),
+                self._primary_monitor.get_host_states(),
+                self._primary_monitor.reported.get_states(),
             )
         )
         state_update = None if state == self._stored_state else StateUpdate(state, is_snapshot=True)

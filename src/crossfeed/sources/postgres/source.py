@@ -10,13 +10,13 @@ from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.sources.base import Source
 from crossfeed.sources.discovery import DiscoveredTable
 from crossfeed.sources.identity import SourceIdentity
-from crossfeed.sources.postgres.client.connection import Connection, ConnectionPool
+from crossfeed.sources.postgres.client.connection import Connection, ConnectionPool, count_hosts
 from crossfeed.sources.postgres.client.copy_stream import compile_receive_kernel
 from crossfeed.sources.postgres.client.names import get_object_name
 from crossfeed.sources.postgres.client.transactions import fetch_head_lsn
 from crossfeed.sources.postgres.client.url_secrets import redact_url, restore_url
 from crossfeed.sources.postgres.failover.hosts import list_server_urls
-from crossfeed.sources.postgres.failover.synchronous_standby import list_standby_warnings
+from crossfeed.sources.postgres.failover.reported_standbys import list_standby_warnings
 from crossfeed.sources.postgres.log.replication import check_replication_connection
 from crossfeed.sources.postgres.log.slot import drop_slot, is_slot_in_use, try_drop_unused_slot
 from crossfeed.sources.postgres.prerequisites import check_prerequisites, list_warnings
@@ -83,7 +83,9 @@ class PostgresSource(Source[PostgresConfig]):
 
     def list_warnings(self) -> list[str]:
         with self._connect() as connection:
-            return list_warnings(connection) + list_standby_warnings(connection)
+            return list_warnings(connection) + list_standby_warnings(
+                connection, count_hosts(self.context) - 1
+            )
 
     def check_new_log(self, tables: Sequence[TableSchema]) -> None:
         with self._connect() as connection:

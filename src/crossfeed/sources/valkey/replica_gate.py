@@ -18,7 +18,7 @@ from crossfeed.model.addresses import Address
 from crossfeed.sources.log_batch import LogBatch
 from crossfeed.sources.valkey.follower import Follower
 from crossfeed.sources.valkey.replica_probe import ReplicaProbe
-from crossfeed.sources.valkey.replication_info import LogProgress, parse_replica_offsets
+from crossfeed.sources.valkey.replication_info import LogProgress, Upstream, parse_replica_offsets
 from crossfeed.sources.valkey.topology import ReplicaStates
 
 _INFO_INTERVAL_SECONDS = 0.1
@@ -46,7 +46,10 @@ class ReplicaHistory:
 
 
 class ReplicaGate:
-    """Tracks the replicas of the primary that `follower` reads. `list_replicas` runs in `executor`."""
+    """Tracks the replicas of the primary that `follower` reads, or that is `upstream` of the server it reads.
+
+    `list_replicas` runs in `executor`.
+    """
 
     def __init__(
         self,
@@ -56,7 +59,9 @@ class ReplicaGate:
         executor: Executor,
         history: ReplicaHistory,
         timeout_seconds: float,
+        upstream: Upstream | None,
     ) -> None:
+        self._upstream = upstream
         self.follower = follower
         self.awaited_replicas: set[Address] = set()
         self.bypassed_replicas: set[Address] = set()
@@ -74,16 +79,20 @@ class ReplicaGate:
 
     def is_acknowledged(self, offset: int, held_seconds: float) -> bool:
         """Return whether a checkpoint at `offset`, which has been held for `held_seconds`, may be stored."""
-        if self.awaited_replicas and time.monotonic() - self.follower.info_time >= _INFO_INTERVAL_SECONDS:
+        upstream_info = self._upstream.primary_info if self._upstream else None
+        is_info_old = time.monotonic() - self.follower.info_time >= _INFO_INTERVAL_SECONDS
+        if self.awaited_replicas and is_info_old and not upstream_info:
             self.follower.fetch_head_offset()
         self._refresh_listing()
         if self._listed_at is None:
             return False
         caught_up_offset = self._sample_head()
         self.awaited_replicas, self.bypassed_replicas = set(), set()
-        connected_offsets = parse_replica_offsets(self.follower.info)
+        connected_offsets = parse_replica_offsets(upstream_info or self.follower.info)
         for address, connected_offset in connected_offsets.items():
             self._record_offset(address, connected_offset)
+        if upstream_info and len(self._seen_offsets) == 1:  # The log comes through that replica.
+            return True
         for address in self._list_expected_replicas(connected_offsets):
             state = (self._listing or {}).get(address)
             acknowledged_offset = self._seen_offsets.get(address, _UNKNOWN_OFFSET)
@@ -102,7 +111,9 @@ class ReplicaGate:
                 is_bypassed = self._delay_seconds[address] >= timeout_seconds
                 if not is_bypassed:
                     self.awaited_replicas.add(address)
-            if is_bypassed:
+            if is_bypassed and self._listing is None and address not in connected_offsets:
+                del self._seen_offsets[address]  # Nothing would tell that it has been retired.
+            elif is_bypassed:
                 self.bypassed_replicas.add(address)
         return not self.awaited_replicas
 

@@ -130,7 +130,10 @@ class LogProgress:
 
 
 class Upstream:
-    """Finds the head of the log for a server that may be a replica, whose own offset can be late."""
+    """Finds the head of the log for a server that may be a replica, whose own offset can be late.
+
+    `primary_info` is the latest `INFO replication` of the server's primary, if it has one that has answered.
+    """
 
     def __init__(self, context: ShardContext, client: Client, resources: ExitStack) -> None:
         self._context = context
@@ -139,6 +142,7 @@ class Upstream:
         self._next_attempt_at = 0.0
         self._first_info = self._connect_upstream(client.fetch_info("replication"))
         self.has_reached_primary = self._first_info["role"] == "master"
+        self.primary_info = self._first_info if self.has_reached_primary and self._top is not client else None
 
     def compute_inherited_offset(
         self, replication_id: str | None, head_offsets: dict[str, int], log_progress: dict[str, LogProgress]
@@ -195,6 +199,8 @@ class Upstream:
         top_info = self._connect_upstream(top_info)
         subject = "the replica's primary to answer, without which the replica's own lag is unknown"
         self.has_reached_primary = top_info["role"] == "master"
+        if self.has_reached_primary and self._top is not self._client:
+            self.primary_info = top_info
         self._context.waits.set_wait("upstream", None if self.has_reached_primary else subject)
         is_silent = not 0 <= int(top_info.get("master_last_io_seconds_ago", 0)) <= _MAX_SILENT_SECONDS
         if is_silent:

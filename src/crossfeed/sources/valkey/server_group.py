@@ -27,7 +27,6 @@ from crossfeed.sources.valkey.topology import ReplicaStates, find_sentinel_prima
 from crossfeed.sources.valkey.urls import SourceUrl
 
 _MAX_REPLICA_LAG_SECONDS = 5
-_DEFAULT_REPLICA_TIMEOUT_SECONDS = 30.0
 _PROBE_TIMEOUT_SECONDS = 2.0
 
 
@@ -104,12 +103,14 @@ class ServerGroup(ABC):
     def commit_position(self) -> Checkpoint:
         """Return the checkpoint of the exact state, whose differences the copies have just committed."""
 
-    def _add_gate(self, follower: Follower, list_replicas: Callable[[], ReplicaStates | None] | None) -> None:
-        """`list_replicas` is None if neither Sentinel nor a cluster promotes the server's replicas."""
-        timeout_seconds = self._context.config.replica_timeout_seconds
-        if timeout_seconds is None and list_replicas:
-            timeout_seconds = _DEFAULT_REPLICA_TIMEOUT_SECONDS
-        if not timeout_seconds:
+    def _add_gate(
+        self,
+        follower: Follower,
+        list_replicas: Callable[[], ReplicaStates | None] | None,
+        upstream: Upstream | None = None,
+    ) -> None:
+        """`list_replicas` is None without Sentinel or a cluster. Capture then connects to no replica."""
+        if not (timeout_seconds := self._context.config.replica_timeout_seconds):
             return
         list_replicas, executor = list_replicas or (lambda: None), self._replica_executor
 
@@ -119,7 +120,9 @@ class ServerGroup(ABC):
             return self._resources.enter_context(contextlib.closing(probe))
 
         self.gates.append(
-            ReplicaGate(follower, list_replicas, create_probe, executor, self._history, timeout_seconds)
+            ReplicaGate(
+                follower, list_replicas, create_probe, executor, self._history, timeout_seconds, upstream
+            )
         )
 
     def _open_stream(
@@ -194,6 +197,7 @@ class SingleServer(ServerGroup):
         self._add_gate(
             self._follower,
             partial(list_sentinel_replicas, self._context, self._url, primary) if primary else None,
+            self._upstream,
         )
 
     def advance(self, duration: float) -> bool:

@@ -128,9 +128,6 @@ class ValkeySession(SourceSession):
     def describe_unknown_lag(self) -> str:
         return self._servers.describe_unknown_lag()
 
-    def is_head_sufficient(self) -> bool:
-        return not self._servers.describe_unknown_lag()
-
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
         with self._lock:
             values = self._servers.get_committed_values(table.name).values()

@@ -111,8 +111,9 @@ class ValkeySource(Source[ValkeyConfig]):
             else "after a crash of the primary, the views are stale until you set replica_catch_up_seconds"
         )
         return [
-            "The URL leads to a replica whose primary does not answer INFO. The lag is unknown, and "
-            f"{effect}. Let the user run INFO on the primary."
+            "The URL leads to a replica whose primary does not answer INFO. The lag is unknown, capture "
+            f"cannot wait for the primary's other replicas, and {effect}. "
+            "Let the user run INFO on the primary."
         ]
 
     def open_session(self, request: SessionRequest) -> SourceSession:

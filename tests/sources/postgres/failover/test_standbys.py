@@ -2,13 +2,16 @@
 
 import contextlib
 import math
+import subprocess
+import tempfile
 import time
 
+import psycopg
 import pytest
 
 from crossfeed.sources.postgres.failover import commit_gate, primary_monitor
 from crossfeed.testbed.proxy import Proxy
-from crossfeed.testbed.servers import PostgresServer
+from crossfeed.testbed.servers import PostgresServer, get_executable
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 from tests.cli.support import run_command, write_config
 from tests.sources.postgres.database import Database, create_postgres_source, create_standby
@@ -18,6 +21,7 @@ from tests.waiting import wait_until
 
 pytestmark = [pytest.mark.system, pytest.mark.slow]
 
+IS_SLOT_ACTIVE = "SELECT active FROM pg_replication_slots WHERE slot_name = 'standby'"
 READERS = pytest.mark.parametrize("settings", [{}, {"egress_cost_per_gb": 0.09}], ids=["stream", "poll"])
 
 
@@ -157,7 +161,7 @@ def test_connection_limit_of_the_primary_leaves_the_lag_known(pair):
         assert not replica.session.describe_unknown_lag()
 
 
-def test_dead_standby_stops_neither_a_view_nor_wait_for(pair, tmp_path):
+def test_dead_standby_stops_no_view_and_holds_wait_for(pair, tmp_path):
     shop = Shop(pair.primary.url, tmp_path)
     shop.source_url, shop.views = pair.url, {"ids": "SELECT id FROM shop.orders"}
     shop.write_config()
@@ -166,9 +170,13 @@ def test_dead_standby_stops_neither_a_view_nor_wait_for(pair, tmp_path):
         pipeline.wait_for_status("ids", "lagging", pair.standby_name)
         assert pipeline.query("SELECT lag_seconds FROM crossfeed.positions") == [(math.inf,)]
         shop.execute("INSERT INTO orders VALUES (101)")
-        assert pipeline.query("SELECT crossfeed.wait_for('shop')")
-        assert pipeline.query("SELECT max(id) FROM ids") == [(101,)]
+        pipeline.wait_for(lambda: pipeline.query("SELECT max(id) FROM ids") == [(101,)])
+        with psycopg.connect(pipeline.url, autocommit=True) as connection:
+            connection.execute("SET statement_timeout = '2s'")
+            with pytest.raises(psycopg.errors.QueryCanceled):  # That host may have newer commits.
+                connection.execute("SELECT crossfeed.wait_for('shop')")
         pair.standby_server.start()
+        assert pipeline.query("SELECT crossfeed.wait_for('shop')")
         shop.wait_until_exact()
 
 
@@ -251,6 +259,154 @@ def test_late_standby_is_skipped_if_partition_events_postpone_every_version(pair
             replica.read_until(can_look_up_row)
 
 
+def create_partitioned_table(database):
+    database.execute("""
+        CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY RANGE (id); ALTER TABLE parts OWNER TO capture;
+        CREATE TABLE low PARTITION OF parts FOR VALUES FROM (0) TO (10);
+        CREATE TABLE high (id int PRIMARY KEY); INSERT INTO high VALUES (11)""")
+
+
+@pytest.mark.parametrize("outage", ["pause", "restart"])
+def test_outage_of_capture_is_no_delay_of_the_standby(pair, monkeypatch, outage):
+    """The backlog is one version, so its old commit is unpublished although the standby has it."""
+    create_partitioned_table(pair.primary)
+    with pair.primary.replicate("parts", source=create_postgres_source(pair.url)) as replica:
+        monkeypatch.setattr(commit_gate, "STANDBY_TIMEOUT_SECONDS", 10)
+        monkeypatch.setattr(commit_gate, "_MIN_STANDBY_WAIT_SECONDS", 0)
+        replica.catch_up()
+        pair.primary.execute("INSERT INTO parts VALUES (1)")
+        wait_for_standby(pair, replica.session.fetch_head()[1])
+        time.sleep(10.5)
+        pair.replication_proxy.cut("blackhole")
+        pair.primary.execute("INSERT INTO parts VALUES (2)")
+        if outage == "restart":
+            replica.reopen()
+        wait_until(lambda: [replica.read_batch(), describe_waits(replica)][1])
+        for _ in range(10):
+            replica.read_batch()
+        assert (2,) not in replica.rows["parts"]
+
+
+def test_late_standby_does_not_split_an_unobserved_backlog(pair):
+    create_partitioned_table(pair.primary)
+    with pair.primary.replicate("parts", source=create_postgres_source(pair.url)) as replica:
+        replica.session.close()
+        pair.primary.execute("ALTER TABLE parts ATTACH PARTITION high FOR VALUES FROM (10) TO (20)")
+        pair.primary.execute("INSERT INTO parts VALUES (1)")
+        pair.primary.execute("INSERT INTO parts VALUES (2)")
+        wait_for_standby(pair, pair.primary.fetch_value("SELECT pg_current_wal_flush_lsn() - '0/0'"))
+        pair.replication_proxy.cut("reset")
+        pair.primary.execute("ALTER TABLE parts DETACH PARTITION high")
+        pair.primary.execute("INSERT INTO parts VALUES (3)")
+        replica.reopen()
+        sent = "SELECT bool_and(sent_lsn = pg_current_wal_flush_lsn()) FROM pg_stat_replication"
+        wait_until(lambda: pair.primary.fetch_value(sent))
+        for _ in range(10):
+            replica.read_batch(0.2)
+        assert not replica.rows["parts"]
+        pair.replication_proxy.restore()
+        pair.primary.assert_replicated(replica)
+
+
+def test_skipped_standby_that_is_several_probes_late_is_awaited_again(pair, monkeypatch):
+    def write(connection):
+        connection.execute("UPDATE orders SET amount = amount + 1 WHERE id = 1")
+        time.sleep(0.02)
+
+    with pair.replicate() as replica, pair.primary.run_writer(write):
+        with monkeypatch.context() as patch:
+            patch.setattr(commit_gate, "STANDBY_TIMEOUT_SECONDS", 0.5)
+            pair.replication_proxy.cut("reset")
+            replica.read_until(lambda: "to catch up" in describe_waits(replica))
+        monkeypatch.setattr(primary_monitor, "_PROBE_INTERVAL_SECONDS", 1)
+        pair.replication_proxy.set_delay(2.5)
+        pair.replication_proxy.restore()
+        replica.read_until(lambda: "to catch up" not in describe_waits(replica))
+
+
+@pytest.fixture
+def unlisted_pair(pair, request):
+    """The URL has only the primary, which shows the standby by its slot, or to a monitor by its sender."""
+    pair.url = pair.url.replace(f",{pair.standby_name}", "")
+    if getattr(request, "param", "slot") == "sender":
+        pair.primary.execute("GRANT pg_monitor TO capture")
+        remove_standby_slot(pair)
+    return pair
+
+
+def remove_standby_slot(pair):
+    pair.standby_server.stop()
+    pair.standby_server.settings["primary_slot_name"] = ""
+    pair.standby_server.start()
+    streams = (
+        "SELECT count(replay_lsn) = 1 AND NOT bool_or(active) FROM pg_stat_replication, pg_replication_slots"
+    )
+    wait_until(lambda: pair.primary.fetch_value(streams))
+
+
+@pytest.mark.parametrize("unlisted_pair", ["slot", "sender"], indirect=True)
+@pytest.mark.parametrize("fault", ["blackhole", "reset"])
+def test_standby_that_is_not_in_the_url_is_awaited(unlisted_pair, monkeypatch, fault):
+    pair = unlisted_pair
+    monkeypatch.setattr(commit_gate, "STANDBY_TIMEOUT_SECONDS", math.inf)
+    with pair.replicate() as replica:
+        pair.primary.execute("INSERT INTO orders VALUES (101)")
+        pair.primary.assert_replicated(replica)
+        pair.replication_proxy.cut(fault)
+        pair.primary.execute("INSERT INTO orders VALUES (102)")
+        read_for(replica, 1)
+        replica.reopen()
+        wait_until(lambda: [replica.read_batch(), "to flush the log" in describe_waits(replica)][1])
+        assert (102,) not in replica.rows["orders"]
+        assert not replica.session.describe_unknown_lag()
+        monkeypatch.setattr(commit_gate, "STANDBY_TIMEOUT_SECONDS", 0.5)
+        pair.primary.assert_replicated(replica)
+
+
+def test_dropped_slot_is_not_awaited(unlisted_pair, monkeypatch):
+    monkeypatch.setattr(commit_gate, "STANDBY_TIMEOUT_SECONDS", math.inf)
+    with unlisted_pair.replicate() as replica:
+        unlisted_pair.standby_server.stop()
+        wait_until(lambda: not unlisted_pair.primary.fetch_value(IS_SLOT_ACTIVE))
+        unlisted_pair.primary.execute("SELECT pg_drop_replication_slot('standby')")
+        unlisted_pair.primary.execute("INSERT INTO orders VALUES (101)")
+        unlisted_pair.primary.assert_replicated(replica)
+
+
+def test_wal_archiver_and_abandoned_slot_are_not_awaited(unlisted_pair, monkeypatch, tmp_path):
+    primary = unlisted_pair.primary
+    monkeypatch.setattr(commit_gate, "STANDBY_TIMEOUT_SECONDS", math.inf)
+    primary.execute(
+        "SELECT pg_create_physical_replication_slot(name, true) FROM unnest('{old,wal}'::name[]) name"
+    )
+    command = [get_executable("pg_receivewal"), "-d", f"{primary.url}?application_name=archiver", "-S", "wal"]
+    with subprocess.Popen(
+        [*command, "-D", tempfile.mkdtemp(dir=tmp_path), "--status-interval=1"]
+    ) as archiver:
+        try:
+            wait_until(lambda: primary.fetch_value("SELECT count(flush_lsn) = 2 FROM pg_stat_replication"))
+            with unlisted_pair.replicate() as replica:
+                primary.execute("INSERT INTO orders VALUES (101)")
+                primary.assert_replicated(replica)
+        finally:
+            archiver.kill()
+
+
+@pytest.mark.parametrize("is_promoted", [False, True])
+def test_head_is_sufficient_only_while_no_host_can_have_been_promoted(pair, monkeypatch, is_promoted):
+    """`crossfeed.wait_for` must not rely on the head even before the next probe of the hosts."""
+    with pair.replicate() as replica:
+        assert replica.session.is_head_sufficient()
+        monkeypatch.setattr(primary_monitor, "_PROBE_INTERVAL_SECONDS", 600)
+        read_for(replica, 1)
+        pair.query_proxy.cut("reset")
+        if is_promoted:
+            pair.standby.execute("SELECT pg_promote()")
+            assert not replica.session.is_head_sufficient()
+        else:
+            wait_until(replica.session.is_head_sufficient)
+
+
 def test_cascading_standby_is_not_recognized_by_a_slot_of_the_primary(pair, tmp_path):
     """Both standbys stream through a slot named `standby`, each on its own upstream server."""
     with create_standby(pair.standby, tmp_path / "cascading") as server, Proxy(server.port) as proxy:
@@ -263,19 +419,15 @@ def test_cascading_standby_is_not_recognized_by_a_slot_of_the_primary(pair, tmp_
             wait_until(lambda: f"localhost:{proxy.port}" in replica.session.describe_unknown_lag())
 
 
-def test_check_warns_of_standbys_outside_synchronized_standby_slots(pair, tmp_path):
-    def check_pipeline():
-        result = run_command("check", write_config(tmp_path, {"erp": pair.url}, {"ids": "FROM erp.orders"}))
-        assert result.returncode == 0, result.stdout
-        return result.stdout
-
-    assert "synchronized_standby_slots omits standbys (slot standby)" in check_pipeline()
-    pair.primary.require_version(17)
+def test_check_names_a_standby_that_cannot_be_awaited(unlisted_pair, tmp_path):
+    pair = unlisted_pair
     source = create_postgres_source(pair.url)
-    pair.primary.execute("ALTER SYSTEM SET synchronized_standby_slots = 'standby'")
-    pair.primary.execute("SELECT pg_reload_conf()")
-    wait_until(lambda: "standby" not in "".join(source.list_warnings()))
-    pair.standby_server.stop()
-    pair.standby_server.settings["primary_slot_name"] = ""
-    pair.standby_server.start()
-    wait_until(lambda: "omits standbys (walreceiver)" in "".join(source.list_warnings()))
+    assert "standby" not in "".join(source.list_warnings())
+    remove_standby_slot(pair)
+    result = run_command("check", write_config(tmp_path, {"erp": pair.url}, {"ids": "FROM erp.orders"}))
+    assert result.returncode == 0, result.stdout
+    assert "cannot wait for standby walreceiver" in " ".join(result.stdout.split())
+    listing_url = pair.url.replace("/postgres", f",{pair.standby_name}/postgres")
+    assert "standby" not in "".join(create_postgres_source(listing_url).list_warnings())
+    pair.primary.execute("GRANT pg_monitor TO capture")
+    assert "standby" not in "".join(source.list_warnings())

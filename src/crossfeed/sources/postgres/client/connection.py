@@ -48,7 +48,8 @@ WHERE name IN ('transaction_timeout', 'idle_session_timeout')
 """
 _SERVER_QUERY = f"""
 SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time()), pg_catalog.pg_is_in_recovery(),
-    pg_catalog.pg_backend_pid(), pg_catalog.current_setting('{pooler.TOKEN_SETTING}', true)
+    pg_catalog.pg_backend_pid(), pg_catalog.current_setting('{pooler.TOKEN_SETTING}', true),
+    (SELECT source = 'client' FROM pg_catalog.pg_settings WHERE name = 'application_name')
 """
 _ADDRESS_KEYS = ("host", "hostaddr", "port")
 _RECEIVED_BYTE_COUNT = struct.Struct("128xQ")  # tcpi_bytes_received in Linux's struct tcp_info.
@@ -76,6 +77,7 @@ class Connection(psycopg.Connection[tuple[Any, ...]]):
     is_standby: bool
     server_pid: int
     startup_token: str | None
+    has_startup_name: bool
     timeout: float = RESPONSE_TIMEOUT_SECONDS
     last_request_time = 0.0
     _recorded_byte_count = 0
@@ -191,7 +193,7 @@ class Connection(psycopg.Connection[tuple[Any, ...]]):
 def open_connection(context: ShardContext, cancelled: threading.Event, **overrides: Any) -> Connection:
     """Connect to the shard's primary server, but not through a pooler. `overrides` are libpq parameters."""
     connection = _identify_session(_connect(context, cancelled, overrides))
-    if connection.server_pid != connection.info.backend_pid:
+    if connection.server_pid != connection.info.backend_pid or not connection.has_startup_name:
         token, options = pooler.add_token(connection.info.options)
         connection.close()
         connection = _identify_session(_connect(context, cancelled, overrides | {"options": options}))
@@ -207,7 +209,8 @@ def _identify_session(connection: Connection) -> Connection:
     except BaseException:
         connection.close()
         raise
-    connection.server_start_time, connection.is_standby, connection.server_pid, connection.startup_token = row
+    connection.server_start_time, connection.is_standby, connection.server_pid = row[:3]
+    connection.startup_token, connection.has_startup_name = row[3:]
     return connection
 
 
@@ -242,9 +245,13 @@ def _connect(context: ShardContext, cancelled: threading.Event, overrides: dict[
     return connection
 
 
-def has_several_hosts(context: ShardContext) -> bool:
+def count_hosts(context: ShardContext) -> int:
     parameters = parse_url(context)
-    return any("," in parameters.get(key, "") for key in ("host", "hostaddr"))
+    return 1 + max(parameters.get(key, "").count(",") for key in ("host", "hostaddr"))
+
+
+def has_several_hosts(context: ShardContext) -> bool:
+    return count_hosts(context) > 1
 
 
 def list_addresses(context: ShardContext) -> list[dict[str, str]]:

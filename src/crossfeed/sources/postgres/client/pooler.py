@@ -2,8 +2,9 @@
 
 Crossfeed's session settings would reach a pooler's other clients, and its temporary slots would outlive it.
 
-A connection is direct if it was told its server process's PID. A pooler reports another, but so does a proxy
-that only routes cancellations. Unlike a pooler, that starts a server session with the client's parameters.
+A connection is direct if it was told its server process's PID, and that process has `application_name` from
+its startup packet. Most poolers report another PID, but so does a proxy that only routes cancellations.
+Unlike a pooler, that starts a server session with the client's parameters.
 """
 
 import secrets

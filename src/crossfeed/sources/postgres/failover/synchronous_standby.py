@@ -10,20 +10,9 @@ import re
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.sources.postgres.client.connection import Connection
-from crossfeed.sources.postgres.failover.commit_gate import STANDBY_TIMEOUT_SECONDS
 from crossfeed.sources.postgres.providers import format_setting_fix
 
 _SETTINGS_QUERY = "SELECT current_setting('synchronous_standby_names'), current_setting('application_name')"
-# Any role sees these columns. The WAL sender of a standby has no database.
-_UNSYNCHRONIZED_STANDBYS_QUERY = """
-SELECT DISTINCT coalesce('slot ' || slot_name, application_name) AS name
-FROM (SELECT * FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT temporary) AS slots
-FULL JOIN (SELECT pid, a.application_name FROM pg_stat_replication JOIN pg_stat_activity a USING (pid)
-           WHERE datid IS NULL) AS senders ON pid = active_pid
-WHERE (slot_name = ANY(string_to_array(
-    lower(translate(current_setting('synchronized_standby_slots', true), '" ', '')), ','))) IS NOT TRUE
-ORDER BY name
-"""
 _NAME_PATTERN = re.compile(r'"((?:[^"]|"")*)"|([^\s,()"]+)')
 
 
@@ -38,14 +27,3 @@ def check_standby_names(connection: Connection) -> None:
             "List only the real standbys, by their application_name in pg_stat_replication. "
             + format_setting_fix(connection, "synchronous_standby_names", "'standby1, standby2'"),
         )
-
-
-def list_standby_warnings(connection: Connection) -> list[str]:
-    """Implement `Source.list_warnings`."""
-    if not (names := ", ".join(name for (name,) in connection.query(_UNSYNCHRONIZED_STANDBYS_QUERY))):
-        return []
-    return [
-        f"synchronized_standby_slots omits standbys ({names}), so a failover can remove served rows. "
-        "Give each a slot and list it there (PostgreSQL 17 or later). Otherwise capture waits only for a "
-        f"standby in the URL, for at most {STANDBY_TIMEOUT_SECONDS:g} seconds."
-    ]

@@ -8,7 +8,6 @@ import threading
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
-import msgspec
 import psycopg
 from psycopg.conninfo import conninfo_attempts, conninfo_to_dict
 
@@ -19,6 +18,7 @@ from crossfeed.sources.postgres.client.connection import (
     ConnectionPool,
     open_connection,
 )
+from crossfeed.sources.postgres.failover.standby import Standby, StandbyState
 
 _ADDRESS_KEYS = ("host", "hostaddr", "port")
 # After a restart, the received LSN begins at the start of a WAL segment, and can precede the replayed one.
@@ -38,35 +38,22 @@ SELECT coalesce(
 """
 
 
-class StandbyState(msgspec.Struct, frozen=True):
-    """The attributes of a `UrlHost` that the next session takes over."""
-
-    is_awaited: bool
-    slot_name: str = ""
-
-
-class UrlHost:
+class UrlHost(Standby):
     """One entry of the URL's host list.
 
     Attributes:
         addresses: The libpq parameters that select each address, as of the last `resolve_addresses`.
         is_primary: Whether it has led to the pool's server.
-        is_awaited: Whether a position is published only after this host has flushed it.
-        missed_lsn: The last LSN that was published after a timeout of the wait for this host.
         is_unreachable: Whether it failed to answer the last probe.
         is_lost: Whether it is unreachable and does not stream from the primary, so may have been promoted.
-        slot_name: Its `primary_slot_name`, once it has answered.
     """
 
     def __init__(
         self, pool: ConnectionPool, parameters: dict[str, str], states: Mapping[str, StandbyState]
     ) -> None:
-        self.name = f"{parameters['host'] or parameters['hostaddr']}:{parameters['port']}".removesuffix(":")
-        state = states.get(self.name, StandbyState(is_awaited=False))
-        self.is_new = self.name not in states
-        self.is_awaited, self.slot_name = state.is_awaited, state.slot_name
+        name = f"{parameters['host'] or parameters['hostaddr']}:{parameters['port']}".removesuffix(":")
+        super().__init__(name, states.get(name))
         self.is_primary = self.is_unreachable = self.is_lost = False
-        self.missed_lsn = 0
         self.addresses: list[dict[str, str]] = []
         self._pool = pool
         self._parameters = parameters

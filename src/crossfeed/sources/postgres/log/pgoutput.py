@@ -104,7 +104,7 @@ class Messages:
         return self.read_uint32(np.flatnonzero(self.kinds == BEGIN), 16)
 
     def read_begin(self, rank: int) -> bytes | None:
-        """Return the first (0) or last (-1) Begin message. Its LSN, time and xid identify a transaction."""
+        """Return the Begin message with index `rank`. Its LSN, time and xid identify a transaction."""
         begins = np.flatnonzero(self.kinds == BEGIN)
         return self.read_message(begins[rank]) if len(begins) else None
 
