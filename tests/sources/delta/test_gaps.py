@@ -7,8 +7,8 @@ import pytest
 from deltalake import Field
 
 from crossfeed.model.cell_errors import CellError
-from crossfeed.model.errors import DataError, LogGapError
-from tests.sources.delta.lake import FEED_PROPERTY, build_rates
+from crossfeed.model.errors import DataError, LogGapError, TransientError
+from tests.sources.delta.lake import FEED_PROPERTY, Lake, build_rates
 from tests.sources.replica import Replica, describe_with_errors
 
 
@@ -197,3 +197,29 @@ def test_file_whose_column_has_another_type_gives_error_cells(lake):
         replica.backfill()
         rows = [list(row.values()) for row in replica.rows["rates"].values()]
         assert [CellError.WRONG_TYPE in row[2:] for row in rows] == [True, False]
+
+
+@pytest.mark.parametrize("linked_path", ["", "rates"])
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_changed_symbolic_link_is_followed(tmp_path, linked_path, is_copy):
+    first, second, lake = (Lake(tmp_path / name) for name in ("first", "second", "link"))
+    first.create(build_rates([1]))
+    lake.declared_tables = first.declared_tables
+    link = Path(lake.url, linked_path)
+    link.parent.mkdir(exist_ok=True)
+    link.symlink_to(Path(first.url, linked_path))
+    with lake.follow() as replica:
+        if is_copy:
+            shutil.copytree(first.url, second.url)
+        else:
+            second.create(build_rates([2]))
+        second.write(build_rates([3]))
+        link.unlink()
+        link.symlink_to(Path(second.url, linked_path))
+        with pytest.raises(TransientError, match=r"is now in .*second"):
+            replica.session.fetch_head()
+        replica.reopen()
+        if is_copy:
+            second.assert_replicated(replica)
+        else:
+            assert_stopped(replica, LogGapError, "deleted and recreated")

@@ -49,6 +49,7 @@ class TableDirectory:
         self.partition_time_zone = (section.partition_time_zone if section else None) or ""
         self._configured_options = context.config.storage_options
         self._is_remote = self.url.startswith(("s3://", "s3a://"))
+        self._opened_location: str | None = None
         configured_keys = {key.lower().removeprefix("aws_") for key in self._configured_options}
         self._options = self._configured_options | {
             key: value for key, value in _DEFAULT_CLIENT_OPTIONS.items() if key not in configured_keys
@@ -56,7 +57,9 @@ class TableDirectory:
 
     @cached_property
     def _handler(self) -> DeltaStorageHandler:
-        return self._create_handler(self.url)
+        location = self.resolve_location()
+        handler, self._opened_location = self._create_handler(self.url), location
+        return handler
 
     @cached_property
     def _parent_handler(self) -> DeltaStorageHandler:
@@ -87,6 +90,13 @@ class TableDirectory:
         if self._is_remote:
             return str(_normalize_uri(self.url))
         return str(Path(unquote(urlsplit(self.url).path) if "://" in self.url else self.url).resolve())
+
+    def check_location(self) -> None:
+        """Raise `TransientError` if a symbolic link has been changed. The library follows one only once."""
+        if self._opened_location not in (None, location := self.resolve_location()):
+            raise TransientError(
+                f"{self.label} is now in {location}, and no longer in {self._opened_location}"
+            )
 
     def list_siblings(self) -> list[str]:
         """Return the names of all directories under the shard's URL."""

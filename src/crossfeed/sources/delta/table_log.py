@@ -69,6 +69,7 @@ class TableLog:
         version, fingerprint = self._head
         started_at = time.monotonic()
         with self.directory.translate_errors():
+            self.directory.check_location()
             head = self.commit_files.find_last_version(version) if fingerprint else version
             head_fingerprint = self.commit_files.read_fingerprint(head) if head > version else fingerprint
             if not self._confirm_commit(version, fingerprint) or self._has_hole_after(head):

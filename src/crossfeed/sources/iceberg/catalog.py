@@ -3,8 +3,9 @@
 import functools
 import io
 import re
+import time
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,11 +19,12 @@ from pyiceberg import exceptions
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.io import FileIO, InputFile, InputStream
-from pyiceberg.io.pyarrow import PyArrowFileIO
+from pyiceberg.io.pyarrow import PyArrowFile, PyArrowFileIO
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table.metadata import TableMetadata
 
 from crossfeed.config.sources import IcebergConfig
+from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import ConfigError, DataError, LogGapError, TransientError
 from crossfeed.sources.context import ShardContext
 from crossfeed.sources.lake.stored_file import StoredFile
@@ -31,12 +33,15 @@ from crossfeed.sources.rate_limit import ResultT, ThrottledError
 Context = ShardContext[IcebergConfig]
 
 _TIMEOUT_SECONDS = 10
+_CONNECTION_LIFETIME_SECONDS = 5.0
+_LOAD_THREAD_COUNT = 8
 _DEFAULT_OPTIONS = {"snapshot-loading-mode": "refs", "s3.connect-timeout": "5", "s3.request-timeout": "10"}
+_REST_SCHEMES = ("http://", "https://")
 _URL_HINT = "Write a REST catalog's http(s):// URL, sqlite:////ABSOLUTE/PATH, or postgresql+psycopg://USER:PASSWORD@HOST/DATABASE."
 _LOCATION_QUERY = sqlalchemy.text(
-    "SELECT metadata_location FROM iceberg_tables "
-    "WHERE catalog_name = :catalog AND table_namespace = :namespace AND table_name = :name"
-)
+    "SELECT table_name, metadata_location FROM iceberg_tables "
+    "WHERE catalog_name = :catalog AND table_namespace = :namespace AND table_name IN :names"
+).bindparams(sqlalchemy.bindparam("names", expanding=True))
 _ACCESS_DENIED_PATTERN = re.compile("ACCESS_DENIED|INVALID_ACCESS_KEY|SIGNATURE_DOES_NOT|Permission denied")
 _THROTTLING_PATTERN = re.compile("SLOW_DOWN|THROTTLING|RESTError 429")
 
@@ -79,6 +84,12 @@ class CatalogTable:
     def fetch_file(self, location: str) -> InputFile:
         return _FetchedFile(location, self.open_file(location))
 
+    def fetch_modification_time(self, location: str) -> int:
+        """Return it in nanoseconds, on the clock of the file's store."""
+        file = self.file_io.new_input(location)
+        assert isinstance(file, PyArrowFile)
+        return self.catalog.send_request(file._file_info).mtime_ns
+
 
 class _FetchedFile(InputFile):
     """A whole file in memory, for the library's parsers."""
@@ -105,6 +116,12 @@ class Catalog:
         self._options = _DEFAULT_OPTIONS | context.config.catalog_options
         self._namespace = tuple(context.config.namespace.split("."))
         self._tables: dict[str, CatalogTable] = {}
+        self._connected_at = time.monotonic()
+
+    @property
+    def has_atomic_readings(self) -> bool:
+        """Whether `load_tables` returns the versions of one moment."""
+        return not self.context.url.startswith(_REST_SCHEMES)
 
     def list_table_names(self) -> list[str]:
         with self.translate_errors():
@@ -114,19 +131,72 @@ class Catalog:
 
     def load_table(self, name: str) -> CatalogTable:
         """Return the current version. It is the previous result if the table has not changed."""
+        return self._load_version(name, self._start_reading([name]))
+
+    def load_tables(self, names: Collection[str]) -> dict[str, CatalogTable | ConfigError]:
+        """Like `load_table` for each name, but return the errors that concern only one table."""
+
+        def load_or_fail(name: str) -> CatalogTable | ConfigError:
+            try:
+                return self._load_version(name, locations)
+            except MissingFileError as error:  # Later commits have removed the metadata file.
+                raise TransientError(error.message) from None
+            except (ConfigError, DataError) as error:
+                return ConfigError(error.message, error.hint)
+
         try:
-            return self._fetch_table(name)
+            locations = self._start_reading(names)
+        except (ConfigError, DataError) as error:
+            return dict.fromkeys(names, ConfigError(error.message, error.hint))
+        thread_count = 0 if len(names) < 2 or self.has_atomic_readings else _LOAD_THREAD_COUNT
+        return dict(zip(names, map_in_threads(load_or_fail, names, thread_count), strict=True))
+
+    def _start_reading(self, names: Collection[str]) -> dict[str, str]:
+        """Return a SQL catalog's metadata locations. The library would also parse unchanged metadata."""
+        with self.translate_errors():
+            client = self._client
+            self._close_old_connections(client)
+            if isinstance(client, RestCatalog):
+                return {}
+            parameters = {
+                "catalog": client.name,
+                "namespace": self.context.config.namespace,
+                "names": [*names],
+            }
+
+            def fetch_locations() -> dict[str, str]:
+                with client.engine.connect() as connection:
+                    return {row[0]: row[1] for row in connection.execute(_LOCATION_QUERY, parameters)}
+
+            return self.send_request(fetch_locations)
+
+    def _close_old_connections(self, client: RestCatalog | SqlCatalog) -> None:
+        """An open connection stays with its server or its SQLite file, wherever the URL leads by now."""
+        is_file = self.context.url.startswith("sqlite:")
+        if is_file or time.monotonic() - self._connected_at > _CONNECTION_LIFETIME_SECONDS:
+            self._connected_at = time.monotonic()
+            if isinstance(client, RestCatalog):
+                client._session.close()
+            else:
+                client.engine.pool.dispose()
+
+    def _load_version(self, name: str, locations: dict[str, str]) -> CatalogTable:
+        try:
+            return self._fetch_table(name, locations.get(name))
         except TypeError as error:  # The library raises it for a column's default that it cannot parse.
             label = f"{self.context.label}: table {name!r}"
             raise DataError(f"{label} has metadata that PyIceberg cannot load: {error}") from None
 
-    def _fetch_table(self, name: str) -> CatalogTable:
+    def _fetch_table(self, name: str, location: str | None) -> CatalogTable:
         with self.translate_errors():
             client, previous = self._client, self._tables.get(name)
             if isinstance(client, RestCatalog):  # Its reply can renew the credentials for the files.
                 loaded = self.send_request(lambda: client.load_table((*self._namespace, name)))
                 return CatalogTable(self, name, loaded.metadata_location, loaded.metadata, loaded.io)
-            location = self.send_request(lambda: self._fetch_location(client, name))
+            if not location:
+                raise exceptions.NoSuchTableError(
+                    f"table {self.context.config.namespace}.{name} does not exist"
+                )
             if not previous or previous.metadata_location != location:
                 metadata = FromInputFile.table_metadata(
                     _FetchedFile(location, self.open_file(self._file_io, location))
@@ -200,7 +270,7 @@ class Catalog:
     @functools.cached_property
     def _client(self) -> RestCatalog | SqlCatalog:
         url, name = self.context.url, self.context.config.catalog
-        if url.startswith(("http://", "https://")):
+        if url.startswith(_REST_SCHEMES):
             client = _RestCatalog(name, **self._options | {"uri": url})
             client._session.hooks["response"].append(
                 lambda reply, **_: self.context.record_bytes(len(reply.content))
@@ -212,17 +282,6 @@ class Catalog:
         elif not url.startswith("postgresql+psycopg://"):
             raise ConfigError(f"{self.context.label}: the URL is not that of a supported catalog", _URL_HINT)
         return SqlCatalog(name, **self._options | {"uri": url, "init_catalog_tables": "false"})
-
-    def _fetch_location(self, client: SqlCatalog, name: str) -> str:
-        """The library would also fetch and parse the metadata of a table that has not changed."""
-        namespace = self.context.config.namespace
-        with client.engine.connect() as connection:
-            location = connection.scalar(
-                _LOCATION_QUERY, {"catalog": client.name, "namespace": namespace, "name": name}
-            )
-        if not location:
-            raise exceptions.NoSuchTableError(f"table {namespace}.{name} does not exist")
-        return location
 
     def _format_error(self, error: Exception) -> str:
         text = " ".join(str(error).split())

@@ -6,6 +6,7 @@ a table, whatever lies between them: appends, overwrites, compactions, a rollbac
 expired.
 """
 
+import dataclasses
 import functools
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -15,7 +16,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from pyiceberg.manifest import DataFileContent
-from pyiceberg.transforms import IdentityTransform
 
 from crossfeed.columnar.arrays import Indexes, Mask, assign_group_ids, find_members
 from crossfeed.model.errors import DataError
@@ -31,6 +31,10 @@ from crossfeed.sources.lake.split_reader import IndexedRows
 
 _CACHED_DELETE_FILE_COUNT = 256
 _NO_INDEXES = np.empty(0, np.int64)
+
+
+class RowCountError(DataError):
+    """A file is not the one that its manifest describes."""
 
 
 class _Batch(NamedTuple):
@@ -164,18 +168,17 @@ class FileReader:
     ) -> Iterator[_Batch]:
         parquet_file = open_parquet(self.source.open_file(file.path))
         if parquet_file.metadata.num_rows != file.record.record_count:
-            raise DataError(f"{self.source.label}: {file.path} has another row count than its manifest")
-        columns = {field_id: self._columns_by_id[field_id] for field_id in field_ids}
+            raise RowCountError(f"{self.source.label}: {file.path} has another row count than its manifest")
+        columns = {
+            i: dataclasses.replace(self._columns_by_id[i], partition_values=file.partition_values)
+            for i in field_ids
+        }
         stored_names = {
             i: name
             for i, item in columns.items()
             if (name := item.find_stored_name(parquet_file.schema_arrow))
         }
-        constants = {
-            i: item.convert_constant(self._find_constant(file, item))
-            for i, item in columns.items()
-            if i not in stored_names
-        }
+        constants = {i: item.build_constant() for i, item in columns.items() if i not in stored_names}
         names_by_id = {column.field.field_id: name for name, column in self.columns.items()}
         selected = {
             names_by_id.get(field_id, f"\0{field_id}"): name for field_id, name in stored_names.items()
@@ -188,14 +191,6 @@ class FileReader:
             yield _Batch(
                 indexes, cells | {i: columns[i].convert_values(item) for i, item in stored.items()}, stored
             )
-
-    def _find_constant(self, file: ContentFile, column: IcebergColumn) -> object:
-        """Return the value of a column that `file` does not store."""
-        spec = self.source.metadata.specs()[file.record.spec_id]
-        for index, item in enumerate(spec.fields):
-            if item.source_id == column.field.field_id and isinstance(item.transform, IdentityTransform):
-                return file.record.partition[index]
-        return column.field.initial_default
 
     def _build_rows(
         self, file: ContentFile, table: TableSchema, batch: _Batch, is_selected: Mask

@@ -8,7 +8,7 @@ from typing import Any
 from pyiceberg import conversions, manifest, types
 from pyiceberg.avro.file import AvroFile
 from pyiceberg.manifest import DataFileContent, FileFormat, ManifestEntry, ManifestEntryStatus, ManifestFile
-from pyiceberg.transforms import VoidTransform
+from pyiceberg.transforms import IdentityTransform, VoidTransform
 
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import DataError
@@ -32,6 +32,7 @@ class ContentFile:
         partition: Identifies the partition spec and the values. Empty if the spec has no partitions.
         referenced_path: The one data file to which a delete file applies, if that is recorded.
         vector_range: The offset and the size of a deletion vector in its file.
+        identity_indexes: By the id of the source field, the index of each identity partition's value.
     """
 
     path: str
@@ -40,9 +41,18 @@ class ContentFile:
     referenced_path: str | None
     vector_range: tuple[int, int] | None
     record: manifest.DataFile = field(compare=False)
+    identity_indexes: Mapping[int, int] = field(compare=False)
+    manifest_path: str = field(compare=False)
+
+    @property
+    def partition_values(self) -> dict[int, Any]:
+        return {field_id: self.record.partition[index] for field_id, index in self.identity_indexes.items()}
 
     def get_bounds(self, column: types.NestedField) -> tuple[Any, Any] | None:
-        """Return bounds of the values of a column whose type has reliable ones."""
+        """Return bounds of the values of a column whose type has reliable ones.
+
+        The manifest describes an imported file's own column, which a partition's value replaces.
+        """
         bounds = [
             (items or {}).get(column.field_id)
             for items in (self.record.lower_bounds, self.record.upper_bounds)
@@ -50,14 +60,17 @@ class ContentFile:
         if not isinstance(column.field_type, _BOUNDED_TYPES) or bounds[0] is None or bounds[1] is None:
             return None
         try:
-            return conversions.from_bytes(column.field_type, bounds[0]), conversions.from_bytes(
-                column.field_type, bounds[1]
-            )
+            low, high = (conversions.from_bytes(column.field_type, item) for item in (bounds[0], bounds[1]))
         except ValueError:  # A cut UTF-8 sequence.
             return None
+        value = self.partition_values.get(column.field_id)
+        return (low, high) if value is None else (min(low, value), max(high, value))
 
     def get_statistics(self, column: types.NestedField) -> ColumnStatistics:
         null_count = (self.record.null_value_counts or {}).get(column.field_id)
+        if column.field_id in self.identity_indexes:
+            is_null = self.partition_values[column.field_id] is None
+            null_count = null_count if null_count == is_null * self.record.record_count else None
         minimum, maximum = self.get_bounds(column) or (None, None)
         return ColumnStatistics.from_values(minimum, maximum, null_count, self.record.record_count)
 
@@ -105,11 +118,47 @@ class FileSet:
             raise DataError(f"{table.label} lists a data file twice, so its keys are not unique")
         self.deletes = DeleteIndex(self.delete_files)
 
+    def list_equality_ids(self) -> set[int]:
+        return {field_id for file in self.delete_files for field_id in file.record.equality_ids or ()}
+
+
+def find_rewritten_path(table: CatalogTable, old: FileSet, new: FileSet) -> str | None:
+    """Return the path of a file of `old` that may no longer have the rows which it had then.
+
+    The specification calls files immutable, but a job that imports its own files may reuse their paths. It
+    rewrites one and adds it again, in one commit or in two. Such a table has a name mapping.
+    """
+    old_files = {file: file for file in (*old.data_files.values(), *old.delete_files)}
+    added_paths = set()
+    for file in (*new.data_files.values(), *new.delete_files):
+        if file in old_files and _get_sizes(old_files[file]) == _get_sizes(file):
+            del old_files[file]
+        else:
+            added_paths.add(file.path)
+    if reused_paths := added_paths & {file.path for file in old_files}:
+        return min(reused_paths)
+    if not table.metadata.name_mapping():
+        return None
+    paths = list({path for file in old_files for path in (file.path, file.manifest_path)})
+    times = dict(
+        zip(paths, map_in_threads(table.fetch_modification_time, paths, READ_THREAD_COUNT), strict=True)
+    )
+    return next((file.path for file in old_files if times[file.path] > times[file.manifest_path]), None)
+
+
+def _get_sizes(file: ContentFile) -> tuple[int, int]:
+    return file.record.record_count, file.record.file_size_in_bytes
+
 
 def _read_manifest(table: CatalogTable, listed: ManifestFile) -> list[ContentFile]:
     """The library's own method omits the fields of deletion vectors."""
     spec = table.metadata.specs().get(listed.partition_spec_id)
     is_partitioned = not spec or any(not isinstance(item.transform, VoidTransform) for item in spec.fields)
+    identity_indexes = {
+        item.source_id: index
+        for index, item in enumerate(spec.fields if spec else ())
+        if isinstance(item.transform, IdentityTransform)
+    }
     files = []
     with AvroFile[ManifestEntry](
         table.fetch_file(listed.manifest_path),
@@ -132,7 +181,10 @@ def _read_manifest(table: CatalogTable, listed: ManifestFile) -> list[ContentFil
             number = listed.sequence_number if entry.sequence_number is None else entry.sequence_number
             vector_range = (offset, size) if is_vector else None
             files.append(
-                ContentFile(record.file_path, number, partition, referenced_path, vector_range, record)
+                ContentFile(
+                    *(record.file_path, number, partition, referenced_path, vector_range),
+                    *(record, identity_indexes, listed.manifest_path),
+                )
             )
     return files
 

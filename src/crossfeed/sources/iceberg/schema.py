@@ -1,8 +1,8 @@
 """Iceberg's types, and the conversion of a file's values, whose fields are identified by their ids."""
 
+import dataclasses
 import uuid
 from collections.abc import Mapping
-from dataclasses import dataclass
 from typing import Any
 
 import pyarrow as pa
@@ -35,7 +35,7 @@ _PRIMITIVE_TYPES: dict[type, pa.DataType] = {
     types.FixedType: pa.large_binary(),
 }
 
-NameMapping = Mapping[int | None, list[str]]
+NameMapping = dict[int, list[str]]
 """By field id, the names of that field in files that have no ids."""
 
 
@@ -43,10 +43,18 @@ class UnsupportedColumnError(Exception):
     """The argument is the reason."""
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class IcebergColumn:
+    """A field whose id a file lacks has, in the specification's order: its identity partition's value, the
+    file's field that `name_mapping` names, its initial default, or NULL.
+
+    Attributes:
+        partition_values: By field id, those of the file that is being read.
+    """
+
     field: types.NestedField
     name_mapping: NameMapping
+    partition_values: Mapping[int, Any] = dataclasses.field(default_factory=dict)
 
     @property
     def sql_type(self) -> str:
@@ -55,12 +63,14 @@ class IcebergColumn:
 
     @property
     def identity(self) -> str:
-        """Text that changes whenever the same files may give other values, other than wider ones."""
-        fields = _list_fields(self.field)
-        return repr([(f.field_id, f.name, self.name_mapping.get(f.field_id, [f.name])) for f in fields])
+        """Text that changes whenever the column or one of its fields is replaced or renamed."""
+        return repr([(item.field_id, item.name) for item in _list_fields(self.field)])
+
+    def list_field_ids(self) -> list[int]:
+        return [item.field_id for item in _list_fields(self.field)]
 
     def find_stored_name(self, schema: pa.Schema) -> str | None:
-        index = _find_field(self.field, list(schema), self.name_mapping)
+        index = _find_field(self.field, list(schema), self)
         return None if index is None else schema.names[index]
 
     def convert_values(self, stored: pa.Array) -> Cells:
@@ -68,13 +78,13 @@ class IcebergColumn:
         cells = convert_cells(stored, self._cast_values, arrow_type)
         return cells if arrow_type == get_arrow_type(self.sql_type) else format_cells(cells, self.sql_type)
 
-    def convert_constant(self, value: Any) -> Cells:
-        """Return the one cell of a partition value or a default."""
-        return self.convert_values(_build_constant(value, self.field.field_type))
+    def build_constant(self) -> Cells:
+        """Return the one cell of a file that does not store this column."""
+        return self.convert_values(_build_absent_value(self.field, self))
 
     def _cast_values(self, stored: pa.Array) -> pa.Array:
         stored.validate(full=True)  # The Parquet reader does not check UTF-8.
-        return _project_values(stored, self.field.field_type, self.name_mapping)
+        return _project_values(stored, self.field.field_type, self)
 
 
 def list_columns(table: CatalogTable) -> tuple[dict[str, IcebergColumn], dict[str, str]]:
@@ -94,7 +104,8 @@ def build_name_mapping(table: CatalogTable) -> NameMapping:
     pending: list[MappedField] = list(mapping.root) if mapping else []
     while pending:
         field = pending.pop()
-        names[field.field_id] = field.names
+        if field.field_id is not None:
+            names[field.field_id] = field.names
         pending += field.fields
     return names
 
@@ -126,17 +137,24 @@ def _build_arrow_type(field_type: types.IcebergType) -> pa.DataType:
     return _PRIMITIVE_TYPES[type(field_type)]
 
 
-def _find_field(
-    field: types.NestedField, stored_fields: list[pa.Field], name_mapping: NameMapping
-) -> int | None:
-    """Return None if the file was written before the field was added."""
+def _find_field(field: types.NestedField, stored_fields: list[pa.Field], column: IcebergColumn) -> int | None:
+    """Return None if the value of `field`, which is part of `column`, does not come from the file."""
     ids = [get_field_id(stored) for stored in stored_fields]
-    if any(item is not None for item in ids):
+    if not ids or any(item is not None for item in ids):
         return ids.index(field.field_id) if field.field_id in ids else None
-    if not name_mapping:
+    if not column.name_mapping:
         raise ValueError("a data file has no field ids, and the table has no schema.name-mapping.default")
-    names = name_mapping.get(field.field_id, ())
+    names = [] if field.field_id in column.partition_values else column.name_mapping.get(field.field_id, [])
     return next((index for index, stored in enumerate(stored_fields) if stored.name in names), None)
+
+
+def _build_absent_value(field: types.NestedField, column: IcebergColumn) -> pa.Array:
+    """A struct is not NULL if one of its members has a partition value."""
+    if any(column.partition_values.get(item.field_id) is not None for item in _list_fields(field)[1:]):
+        return pa.array([{}], pa.struct([]))
+    return _build_constant(
+        column.partition_values.get(field.field_id, field.initial_default), field.field_type
+    )
 
 
 def _build_constant(value: Any, field_type: types.IcebergType) -> pa.Array:
@@ -147,7 +165,7 @@ def _build_constant(value: Any, field_type: types.IcebergType) -> pa.Array:
     return pa.array([value], _build_arrow_type(field_type))
 
 
-def _project_values(values: pa.Array, field_type: types.IcebergType, name_mapping: NameMapping) -> pa.Array:
+def _project_values(values: pa.Array, field_type: types.IcebergType, column: IcebergColumn) -> pa.Array:
     arrow_type, children = _build_arrow_type(field_type), _list_children(field_type)
     if isinstance(values, pa.ExtensionArray):
         values = values.storage
@@ -158,7 +176,7 @@ def _project_values(values: pa.Array, field_type: types.IcebergType, name_mappin
     if not children:
         return values.cast(arrow_type)
     if isinstance(field_type, types.StructType):
-        arrays = [_project_member(values, child, name_mapping) for child in children]
+        arrays = [_project_member(values, child, column) for child in children]
         return pa.StructArray.from_arrays(arrays, fields=list(arrow_type), mask=values.is_null())
     is_map = isinstance(field_type, types.MapType)
     lists = (
@@ -170,16 +188,15 @@ def _project_values(values: pa.Array, field_type: types.IcebergType, name_mappin
     offsets = pa.concat_arrays([pa.array([0], pa.int32()), pc.cumulative_sum(lengths)])
     members = lists.flatten().flatten() if is_map else [lists.flatten()]
     arrays = [
-        _project_values(item, child.field_type, name_mapping)
-        for item, child in zip(members, children, strict=True)
+        _project_values(item, child.field_type, column) for item, child in zip(members, children, strict=True)
     ]
     return (pa.MapArray if is_map else pa.ListArray).from_arrays(
         offsets, *arrays, type=arrow_type, mask=values.is_null()
     )
 
 
-def _project_member(structs: pa.StructArray, field: types.NestedField, name_mapping: NameMapping) -> pa.Array:
-    if (index := _find_field(field, list(structs.type), name_mapping)) is not None:
-        return _project_values(structs.field(index), field.field_type, name_mapping)
-    default = _build_constant(field.initial_default, field.field_type)
-    return pa.repeat(_project_values(default, field.field_type, name_mapping)[0], len(structs))
+def _project_member(structs: pa.StructArray, field: types.NestedField, column: IcebergColumn) -> pa.Array:
+    if (index := _find_field(field, list(structs.type), column)) is not None:
+        return _project_values(structs.field(index), field.field_type, column)
+    value = _project_values(_build_absent_value(field, column), field.field_type, column)
+    return pa.repeat(value[0], len(structs))

@@ -7,6 +7,10 @@ that a new session also reaches the heads of earlier ones.
 
 A rollback or a new table of the same name lowers a sequence number, and so raises the generation. A rollback
 needs no repair.
+
+One commit can change several tables, and a REST catalog is asked for each table separately. Two consecutive
+readings show that the tables which are equal in both had those versions at one moment. A poll reads until
+that holds for all tables. If it gives up, the views that join a changing table wait.
 """
 
 import functools
@@ -17,17 +21,17 @@ from collections.abc import Generator
 import msgspec
 import pyarrow as pa
 
-from crossfeed.model.errors import ConfigError, DataError, TableLockedError, TransientError
+from crossfeed.model.errors import ConfigError, TableLockedError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.iceberg.catalog import Catalog, CatalogTable, Context, MissingFileError
+from crossfeed.sources.iceberg.catalog import Catalog, CatalogTable, Context
 from crossfeed.sources.iceberg.files import FileReader
 from crossfeed.sources.iceberg.manifests import FileSet
 from crossfeed.sources.iceberg.table_log import TableCursor, TableLog, get_sequence_number
 from crossfeed.sources.lake.parquet import read_ahead
 from crossfeed.sources.lake.pruning import build_conditions
 from crossfeed.sources.lake.split_reader import SplitReader
-from crossfeed.sources.log_batch import LogBatch
+from crossfeed.sources.log_batch import LogBatch, list_pair_keys
 from crossfeed.sources.log_filter import filter_rows
 from crossfeed.sources.reads import Chunk, limit_chunk_row_count
 from crossfeed.sources.session import SessionRequest
@@ -35,6 +39,7 @@ from crossfeed.sources.warehouse import PollingSession, group_changes
 
 _OPEN_FILE_COUNT = 8
 _COMPRESSION_RATIO = 4
+_MAX_REPEATED_READING_COUNT = 10
 
 
 class _ResumeToken(msgspec.Struct, frozen=True):
@@ -70,6 +75,8 @@ class IcebergSession(PollingSession):
             request.checkpoint.position.log_offset if request.checkpoint else (request.first_generation, 0)
         )
         self._checkpoint_offset = self._offset
+        self._simultaneous_versions: dict[str, str] = {}
+        self._pair_errors: dict[str, str] = {}
         self._load_files = functools.lru_cache(_OPEN_FILE_COUNT)(self._fetch_files)
         self._get_split_reader = functools.lru_cache(_OPEN_FILE_COUNT)(self._create_split_reader)
         self._chunk_lock = threading.Lock()
@@ -77,14 +84,16 @@ class IcebergSession(PollingSession):
     def run_poll(self, duration: float) -> Generator[LogBatch, None, None]:
         deadline = time.monotonic() + duration
         with self._lock:
-            sources = self._load_tables()
+            sources, pair_errors = self._load_simultaneous_tables()
             offset, versions, sequence_numbers = self._offset, self._versions, dict(self._sequence_numbers)
         cursors = self._list_cursors()
         changes = yield from group_changes(
             (name, part) for name, log in self._logs.items() for part in log.read_changes(sources[name])
         )
         gaps = {name: log.gap_cause for name, log in self._logs.items() if log.gap_cause}
-        if offset == self._checkpoint_offset and (changes or gaps or cursors != self._list_cursors()):
+        has_changed = changes or gaps or cursors != self._list_cursors() or pair_errors != self._pair_errors
+        self._pair_errors = pair_errors
+        if offset == self._checkpoint_offset and has_changed:
             # An error has ended, or the columns differ, without a commit. A later head stays later.
             offset = (offset[0], offset[1] + 1)
             with self._lock:
@@ -100,7 +109,7 @@ class IcebergSession(PollingSession):
             position, msgspec.msgpack.encode(_ResumeToken(cursors, sequence_numbers, versions))
         )
         errors = {name: log.error for name, log in self._logs.items() if log.error}
-        yield LogBatch(changes, checkpoint, table_gaps=gaps, table_errors=errors)
+        yield LogBatch(changes, checkpoint, table_gaps=gaps, table_errors=errors | pair_errors)
 
     def fetch_head(self) -> LogOffset:
         with self._lock:
@@ -147,16 +156,30 @@ class IcebergSession(PollingSession):
     def _list_cursors(self) -> dict[str, TableCursor]:
         return {name: log.cursor for name, log in self._logs.items() if log.cursor}
 
+    def _load_simultaneous_tables(self) -> tuple[dict[str, CatalogTable | ConfigError], dict[str, str]]:
+        """Return a reading, and an error for each pair of tables in which it may have half of a commit."""
+        sources = self._load_tables()
+        if (
+            self._catalog.has_atomic_readings
+            or len(sources) < 2
+            or self._versions == self._simultaneous_versions
+        ):
+            return sources, {}
+        for _ in range(_MAX_REPEATED_READING_COUNT):
+            earlier_versions, sources = self._versions, self._load_tables()
+            if self._versions == earlier_versions:
+                self._simultaneous_versions = earlier_versions
+                return sources, {}
+        equal_names = [name for name in sources if self._versions[name] == earlier_versions[name]]
+        message = (
+            f"{self._catalog.context.label}: tables of this view changed during every reading, "
+            "so they may have half of a commit\nHint: Commit less often, or raise max_queries_per_second."
+        )
+        return sources, dict.fromkeys(sorted(list_pair_keys(sources) - list_pair_keys(equal_names)), message)
+
     def _load_tables(self) -> dict[str, CatalogTable | ConfigError]:
         """Take a reading of the catalog, and give it its offset. The caller holds the lock."""
-        sources: dict[str, CatalogTable | ConfigError] = {}
-        for name in self._logs:
-            try:
-                sources[name] = self._catalog.load_table(name)
-            except MissingFileError as error:  # Later commits have removed the metadata file.
-                raise TransientError(error.message) from None
-            except (ConfigError, DataError) as error:
-                sources[name] = ConfigError(error.message, error.hint)
+        sources = self._catalog.load_tables(self._logs)
         loaded = {name: item for name, item in sources.items() if isinstance(item, CatalogTable)}
         versions = {name: loaded[name].metadata_location if name in loaded else "" for name in sources}
         if versions != self._versions:

@@ -1,19 +1,25 @@
 """The changes of one table from a stored cursor to its current snapshot."""
 
+import ast
 import functools
+import re
 from collections.abc import Iterator
 
 import msgspec
 from pyiceberg.table.snapshots import Operation
+from pyiceberg.transforms import IdentityTransform
 
 from crossfeed.model.changes import Changes
 from crossfeed.model.errors import ConfigError, DataError
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.iceberg.catalog import CatalogTable, MissingFileError
-from crossfeed.sources.iceberg.files import FileReader
-from crossfeed.sources.iceberg.manifests import FileSet
+from crossfeed.sources.iceberg.files import FileReader, RowCountError
+from crossfeed.sources.iceberg.manifests import FileSet, find_rewritten_path
+from crossfeed.sources.iceberg.schema import NameMapping, build_name_mapping
 from crossfeed.sources.lake.consolidation import KeySource, check_all_keys, consolidate_feed
 from crossfeed.sources.warehouse import check_column_types
+
+_UNIQUE_NAME_PATTERN = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}[^/]*$")
 
 
 class TableCursor(msgspec.Struct, frozen=True):
@@ -21,6 +27,7 @@ class TableCursor(msgspec.Struct, frozen=True):
 
     Attributes:
         column_identities: `IcebergColumn.identity` of each captured column.
+        name_mapping: The table's. None from release 0.4.0, whose `column_identities` include it.
     """
 
     table_uuid: str
@@ -29,6 +36,7 @@ class TableCursor(msgspec.Struct, frozen=True):
     manifest_list: str
     primary_key: tuple[str, ...]
     column_identities: dict[str, str]
+    name_mapping: NameMapping | None = None
 
 
 def get_sequence_number(source: CatalogTable) -> int:
@@ -97,19 +105,21 @@ class TableLog:
         snapshot, table, old = source.metadata.current_snapshot(), self.table, self.cursor
         identities = {name: reader.columns[name].identity for name in table.value_names}
         cursor = TableCursor(
-            *(
-                str(source.metadata.table_uuid),
-                snapshot.snapshot_id if snapshot else None,
-                get_sequence_number(source),
-            ),
-            *(get_manifest_list(source), table.primary_key, identities),
+            str(source.metadata.table_uuid),
+            snapshot.snapshot_id if snapshot else None,
+            get_sequence_number(source),
+            get_manifest_list(source),
+            table.primary_key,
+            identities,
+            build_name_mapping(source),
         )
         files = FileSet(source, cursor.manifest_list, self.files)
         keys = KeySource(
             f"{source.label} at sequence number {cursor.sequence_number}",
             functools.partial(reader.scan_rows, files),
         )
-        gap_cause = old and _find_discontinuity(source.label, old, cursor)
+        old = old and _upgrade_cursor(old)
+        gap_cause = old and _find_discontinuity(reader, old, cursor, files)
         # A compaction keeps the rows, and its inputs need not be read, unless it has changed which
         # equality deletes apply. A snapshot also has no parent id if its parent has expired.
         is_compaction = bool(
@@ -124,9 +134,11 @@ class TableLog:
             try:
                 with source.catalog.translate_errors():
                     old_files = self.files or FileSet(source, old.manifest_list, files)
-                    if not is_compaction or reader.has_changed_equality_deletes(old_files, files):
+                    if path := find_rewritten_path(source, old_files, files):
+                        gap_cause = f"{source.label}: {path} was rewritten or added again"
+                    elif not is_compaction or reader.has_changed_equality_deletes(old_files, files):
                         yield from consolidate_feed(table, reader.read_feed(old_files, files, table), keys)
-            except MissingFileError as error:
+            except (MissingFileError, RowCountError) as error:
                 gap_cause = error.message
         if gap_cause or not old:
             check_all_keys(keys, table)
@@ -139,12 +151,46 @@ def _describe_schemas(source: CatalogTable) -> tuple[object, ...]:
     return metadata.table_uuid, metadata.name_mapping(), schemas
 
 
-def _find_discontinuity(label: str, old: TableCursor, new: TableCursor) -> str:
+def _upgrade_cursor(cursor: TableCursor) -> TableCursor:
+    if cursor.name_mapping is not None:
+        return cursor
+    identities = {
+        name: repr([item[:2] for item in ast.literal_eval(text)])
+        for name, text in cursor.column_identities.items()
+    }
+    return msgspec.structs.replace(cursor, column_identities=identities)
+
+
+def _find_discontinuity(reader: FileReader, old: TableCursor, new: TableCursor, files: FileSet) -> str:
+    label = reader.source.label
     if old.table_uuid != new.table_uuid:
         return f"{label} was dropped and created again"
     if old.primary_key != new.primary_key:
         return f"{label} has another primary key"
-    for name, identity in new.column_identities.items():
-        if old.column_identities.get(name, identity) != identity:
+    if old.name_mapping is None and _may_have_imported_values(reader.source, files):
+        return f"{label} was read by a release that could miss the values of imported files"
+    common_names = sorted(old.column_identities.keys() & new.column_identities.keys())
+    for name in common_names:
+        if old.column_identities[name] != new.column_identities[name]:
             return f"{label}: column {name!r} is another column of that name, or has other fields"
+    # Without a name mapping, no file that needs one can have been read.
+    if old.name_mapping and old.name_mapping != (new_mapping := new.name_mapping or {}):
+        field_ids = files.list_equality_ids().union(
+            *(reader.columns[n].list_field_ids() for n in common_names)
+        )
+        if any(old.name_mapping.get(item) != new_mapping.get(item) for item in field_ids):
+            return f"{label} has another schema.name-mapping.default"
     return ""
+
+
+def _may_have_imported_values(source: CatalogTable, files: FileSet) -> bool:
+    """Iceberg's own writers store field ids, and put a UUID in each file's name."""
+    metadata = source.metadata
+    column_ids = {field.field_id for schema in metadata.schemas for field in schema.fields}
+    has_nested_partition = any(
+        isinstance(field.transform, IdentityTransform) and field.source_id not in column_ids
+        for spec in metadata.partition_specs
+        for field in spec.fields
+    )
+    has_reusable_path = not all(map(_UNIQUE_NAME_PATTERN.search, files.data_files))
+    return bool(metadata.name_mapping()) or has_nested_partition or has_reusable_path
