@@ -25,8 +25,7 @@ from crossfeed.model.positions import Checkpoint
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Source
 from crossfeed.sources.mysql.connection import Connection
-from crossfeed.sources.mysql.log.gtids import request_events
-from crossfeed.sources.mysql.packets import PacketBuffer
+from crossfeed.sources.mysql.log.event_stream import EventStream
 from crossfeed.sources.registry import create_source
 from crossfeed.sources.session import SessionRequest
 from crossfeed.testbed.pipeline import Pipeline
@@ -104,10 +103,10 @@ def write_backlog(server: MySqlServer, size: int, change_count: int) -> int:
 
 def discard_log(source: Source, start: Checkpoint, byte_count: int) -> None:
     with closing(Connection(source.context)) as connection:
-        connection.query("SET @source_binlog_checksum = 'CRC32'")
+        stream = EventStream(connection)
         file_name, offset = start.position.text.split(":")
-        request_events(connection, 99, file_name, int(offset))
-        buffer = PacketBuffer(connection, 10)
+        stream.request_events(file_name, int(offset))
+        buffer = stream.buffer
         while byte_count > 0:
             byte_count -= buffer.receive(1)
             buffer.start = buffer.end

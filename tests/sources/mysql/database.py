@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+from contextlib import contextmanager
 
 import pytest
 
@@ -9,6 +10,7 @@ from crossfeed.config.sources import MySqlConfig
 from crossfeed.sources.registry import create_source
 from crossfeed.testbed.servers import MariaDbServer, MySqlServer
 from tests.sources.replica import Replica, describe_with_errors
+from tests.waiting import wait_until
 
 GTID_SETTINGS = {"gtid_mode": "ON", "enforce_gtid_consistency": "ON"}
 _database_numbers = itertools.count()
@@ -51,6 +53,26 @@ class Database:
             cursor.execute(statement, parameters)
             return list(cursor.fetchall())
 
+    def replicate_from(self, primary, uses_gtids=True, start="slave_pos"):
+        host, port = primary.server.host, primary.server.port
+        self.execute(
+            f"CHANGE MASTER TO master_host = '{host}', master_port = {port}, master_user = 'root', "
+            f"master_use_gtid = {start}"
+            if self.is_mariadb
+            else f"CHANGE REPLICATION SOURCE TO source_host = '{host}', source_port = {port}, "
+            f"source_user = 'root', source_auto_position = {int(uses_gtids)}",
+            "START REPLICA",
+        )
+
+    def purge_earlier_files(self):
+        """A server keeps a file until its streams have left it, and until InnoDB has flushed its commits."""
+
+        def try_purge():
+            name = self.query("SHOW BINARY LOGS")[-1][0]
+            return len(self.execute(f"PURGE BINARY LOGS TO '{name}'", "SHOW BINARY LOGS")) == 1
+
+        wait_until(try_purge)
+
     def open_replica(self, *names, columns=None, **options):
         tables = [describe_with_errors(self.source, name) for name in names]
         return Replica(self.source, [t.select_columns(columns) if columns else t for t in tables], **options)
@@ -64,6 +86,36 @@ class Database:
             assert sorted(stored, key=repr) == sorted(
                 self.query(f"SELECT {selection} FROM `{name}`"), key=repr
             )
+
+
+@contextmanager
+def start_replication(primary_flavor, standby_flavor, directory, uses_gtids=True, logs_updates=True):
+    """Yield the database `app` of a primary, and of its replica."""
+    is_mariadb = primary_flavor == "mariadb"
+    settings = {"log_slave_updates": int(logs_updates)} | (
+        GTID_SETTINGS if uses_gtids and not is_mariadb else {}
+    )
+    servers = [
+        build_server(flavor, directory / str(number), settings | {"server_id": number})
+        for number, flavor in enumerate([primary_flavor, standby_flavor], 1)
+    ]
+    try:
+        for server in servers:
+            server.start()
+        primary, standby = Database(servers[0], "app"), Database(servers[1], "app")
+        standby.execute("FLUSH BINARY LOGS")  # The two servers' positions differ.
+        standby.replicate_from(primary, uses_gtids)
+        yield primary, standby
+    finally:
+        for server in servers:
+            server.discard()
+
+
+def wait_for_standby(primary, standby):
+    if primary.is_mariadb:
+        standby.query("SELECT master_gtid_wait(%s)", primary.query("SELECT @@gtid_binlog_pos")[0])
+    else:
+        standby.query("SELECT source_pos_wait(%s, %s)", primary.query("SHOW BINARY LOG STATUS")[0][:2])
 
 
 def read_events(replica):

@@ -1,42 +1,23 @@
-"""A promoted replica continues the log by GTIDs if it has every captured transaction."""
+"""A promoted replica continues the log by GTIDs if its log begins with the captured transactions."""
 
 import pytest
 
 from crossfeed.model.errors import LogGapError, TransientError
-from tests.sources.mysql.database import GTID_SETTINGS, Database, build_server
+from tests.sources.mysql.database import read_events, start_replication, wait_for_standby
 
 pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 
 @pytest.fixture(params=["8.4", "mariadb"])
 def databases(request, tmp_path):
-    is_mariadb = request.param == "mariadb"
-    settings = {"log_slave_updates": "ON"} if is_mariadb else GTID_SETTINGS
-    servers = [build_server(request.param, tmp_path / str(n), settings | {"server_id": n}) for n in (1, 2)]
-    try:
-        for server in servers:
-            server.start()
-        with servers[1].connect() as connection:
-            connection.query("FLUSH BINARY LOGS")  # The two servers' positions differ.
-            connection.query(
-                f"CHANGE MASTER TO master_host = '{servers[0].host}', master_port = {servers[0].port}, "
-                "master_user = 'root', master_use_gtid = slave_pos"
-                if is_mariadb
-                else f"CHANGE REPLICATION SOURCE TO source_host = '{servers[0].host}', "
-                f"source_port = {servers[0].port}, source_user = 'root', source_auto_position = 1"
-            )
-            connection.query("START REPLICA")
-        yield Database(servers[0], "app"), Database(servers[1], "app")
-    finally:
-        for server in servers:
-            server.discard()
+    with start_replication(request.param, request.param, tmp_path) as databases:
+        yield databases
 
 
-def wait_for_standby(primary, standby):
-    if primary.is_mariadb:
-        standby.query("SELECT master_gtid_wait(%s)", primary.query("SELECT @@gtid_binlog_pos")[0])
-    else:
-        standby.query("SELECT wait_for_executed_gtid_set(%s)", primary.query("SELECT @@gtid_executed")[0])
+def fail_over(replica, database):
+    replica.source = database.source
+    replica.reopen()
+    database.assert_matches(replica)
 
 
 def test_failover_continues_only_if_nothing_captured_is_lost(databases):
@@ -91,3 +72,114 @@ def test_failover_after_a_rolling_schema_change_is_a_gap_in_the_first_checkpoint
         replica.reopen()
         with pytest.raises(LogGapError, match="sql_log_bin"):
             replica.read_until(lambda: True)
+
+
+def test_transaction_of_the_replica_is_a_gap_if_it_precedes_a_captured_one(databases):
+    primary, standby = databases
+    primary.execute("CREATE TABLE items (id int PRIMARY KEY, amount int)", "INSERT INTO items VALUES (1, 1)")
+    with primary.open_replica("items") as replica:
+        replica.backfill()
+        earlier_checkpoint = replica.checkpoint
+        wait_for_standby(primary, standby)
+        standby.execute("INSERT INTO items VALUES (2, 2)")
+        primary.execute("UPDATE items SET amount = 3")
+        primary.assert_matches(replica)
+        wait_for_standby(primary, standby)
+        with pytest.raises(LogGapError, match="does not begin with exactly"):
+            fail_over(replica, standby)
+        standby.execute("FLUSH BINARY LOGS", "INSERT INTO items VALUES (4, 4)")
+        with pytest.raises(LogGapError, match="does not begin with exactly"):
+            fail_over(replica, standby)
+
+        replica.checkpoint, replica.rows["items"] = earlier_checkpoint, {(1,): {"id": 1, "amount": 1}}
+        fail_over(replica, standby)
+        replica.source = primary.source  # It lacks the replica's transactions.
+        with pytest.raises(LogGapError):
+            replica.reopen()
+
+
+def test_failover_continues_at_the_start_of_a_file_and_without_the_captured_files(databases):
+    primary, standby = databases
+    primary.execute("CREATE TABLE items (id int PRIMARY KEY)")
+    if primary.is_mariadb:
+        primary.execute("SET gtid_domain_id = 7")
+    primary.execute("INSERT INTO items VALUES (1)")
+    with primary.open_replica("items") as replica:
+        replica.backfill()
+        wait_for_standby(primary, standby)
+        standby.execute("FLUSH BINARY LOGS", "INSERT INTO items VALUES (2)")
+        standby.purge_earlier_files()
+        fail_over(replica, standby)
+
+
+def test_transaction_that_an_empty_one_hides_is_a_gap(tmp_path):
+    with start_replication("8.4", "8.4", tmp_path) as (primary, standby):
+        primary.execute("CREATE TABLE items (id int PRIMARY KEY)")
+        wait_for_standby(primary, standby)
+        with primary.open_replica("items") as earlier:
+            earlier.backfill()
+            [(server_uuid,)] = standby.execute("INSERT INTO items VALUES (1)", "SELECT @@server_uuid")
+            primary.execute(
+                f"SET gtid_next = '{server_uuid}:1'", "BEGIN", "COMMIT", "SET gtid_next = AUTOMATIC"
+            )
+            with primary.open_replica("items") as later:
+                later.backfill()
+                for replica in (earlier, later):
+                    primary.assert_matches(replica)
+                    with pytest.raises(LogGapError, match="own earlier transactions"):
+                        fail_over(replica, standby)
+
+
+def test_cascade_that_a_replica_of_an_older_primary_omits_is_a_gap(tmp_path):
+    with start_replication("8.4", "9", tmp_path) as (primary, standby):
+        primary.execute(
+            "CREATE TABLE parents (id int PRIMARY KEY)",
+            "CREATE TABLE items (id int PRIMARY KEY, p int, FOREIGN KEY (p) REFERENCES parents (id) "
+            "ON DELETE CASCADE ON UPDATE CASCADE)",
+            "INSERT INTO parents VALUES (1), (2), (3), (4)",
+        )
+        wait_for_standby(primary, standby)
+        assert "primary precedes MySQL 9.6" in standby.source.list_warnings()[0]
+        with standby.open_replica("parents", "items") as replica:
+            replica.backfill()
+            primary.execute("INSERT INTO items VALUES (1, 1), (2, 2), (3, 3), (4, 4)")
+            wait_for_standby(primary, standby)
+            standby.execute("DELETE FROM parents WHERE id = 1")
+            standby.assert_matches(replica)
+            for statements in (
+                ["DELETE FROM parents WHERE id = 2"],
+                ["UPDATE parents SET id = 5 WHERE id = 3"],
+                ["XA START 'a'", "DELETE FROM parents WHERE id = 4", "XA END 'a'", "XA PREPARE 'a'"],
+                ["XA COMMIT 'a'"],
+            ):
+                primary.execute(*statements)
+                wait_for_standby(primary, standby)
+                assert set(read_events(replica)[0]) == {"items"}
+
+
+@pytest.mark.parametrize("flavor", ["8.4", "mariadb"])
+def test_switchover_and_its_reversal_are_noticed_without_log_slave_updates(flavor, tmp_path):
+    with start_replication(flavor, flavor, tmp_path, logs_updates=False) as (primary, standby):
+        primary.execute("CREATE TABLE items (id int PRIMARY KEY)")
+        with primary.open_replica("items") as replica:
+            replica.backfill()
+            wait_for_standby(primary, standby)
+            standby.execute("STOP REPLICA", "RESET REPLICA ALL", "INSERT INTO items VALUES (1)")
+            primary.replicate_from(standby, start="current_pos")
+            wait_for_standby(standby, primary)
+            primary.execute("STOP REPLICA", "RESET REPLICA ALL", "INSERT INTO items VALUES (2)")
+            earlier_checkpoint = replica.checkpoint
+            assert set(read_events(replica)[0]) == {"items"}
+            replica.checkpoint = earlier_checkpoint
+            replica.reopen()
+            assert "without logging them" in read_events(replica)[0]["items"]
+            replica.reopen()
+            replica.backfill()
+            primary.execute("INSERT INTO items VALUES (3)")
+            primary.assert_matches(replica)
+
+            primary.execute("SET GLOBAL read_only = ON")
+            primary.assert_matches(replica)
+            replica.source.context.config.urls[0] = standby.url  # The open connections stay.
+            with pytest.raises(TransientError, match="another server"):
+                replica.session.fetch_head()

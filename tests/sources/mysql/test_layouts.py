@@ -120,3 +120,35 @@ def test_generated_key_that_the_catalog_hides_does_not_move_columns(database):
             database.assert_matches(replica)
     finally:
         database.execute("SET GLOBAL show_gipk_in_create_table_and_information_schema = ON")
+
+
+@pytest.mark.parametrize(
+    ("name", "partitioning", "statement"),
+    [
+        ("items", "", "TRUNCATE {}"),
+        ("a-é_表", "PARTITION BY HASH (id) PARTITIONS 2", "ALTER TABLE {} TRUNCATE PARTITION p1"),
+    ],
+)
+@pytest.mark.parametrize("restarts", [False, True])
+def test_unlogged_truncate_is_a_gap(database, monkeypatch, name, partitioning, statement, restarts):
+    monkeypatch.setattr(layouts, "_SETTINGS_INTERVAL", 3600 if restarts else 0)
+    database.execute(f"CREATE TABLE `{name}` (id int PRIMARY KEY) {partitioning}")
+    with database.open_replica(name) as replica:
+        replica.backfill()
+        database.execute("SET sql_log_bin = 0", statement.format(f"`{name}`"), "SET sql_log_bin = 1")
+        if restarts:
+            replica.reopen()
+        with pytest.raises(LogGapError, match="truncated or rebuilt"):
+            replica.read_until(lambda: False, timeout=20)
+
+
+def test_logged_rebuild_and_unlogged_truncate_of_another_table_are_no_gap(database, replica, monkeypatch):
+    monkeypatch.setattr(layouts, "_SETTINGS_INTERVAL", 0)
+    for statements in (
+        ["TRUNCATE items", INSERTION],
+        ["OPTIMIZE TABLE items"],
+        ["ALTER TABLE items ADD added int FIRST, ALGORITHM = COPY", "CREATE TABLE items_2 (a int)"],
+        ["SET sql_log_bin = 0", "TRUNCATE items_2", "SET sql_log_bin = 1", "DELETE FROM items"],
+    ):
+        database.execute(*statements)
+        database.assert_matches(replica)

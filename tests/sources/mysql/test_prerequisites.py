@@ -84,6 +84,17 @@ def test_malformed_url_is_not_quoted(database, url):
     assert "sec" not in str(error.value)
 
 
+def test_certificate_is_verified_unless_the_host_is_loopback(database):
+    """The resolver reads 127.1 as 127.0.0.1, but it is no spelling that Crossfeed takes for loopback."""
+    url = database.url.replace("127.0.0.1", "127.1")
+    with pytest.raises(ConfigError, match=r"CERTIFICATE_VERIFY_FAILED|SSL is required") as error:
+        database.create_source(url).fetch_time()
+    assert database.create_source(
+        f"{url}?{re.search(r'ssl_mode=preferred', error.value.hint)[0]}"
+    ).fetch_time()
+    assert database.source.fetch_time()
+
+
 def test_newest_mysql_logs_cascades(tmp_path):
     with build_server("9", tmp_path, GTID_SETTINGS) as server:
         database = Database(server)

@@ -52,6 +52,12 @@ class TableLayout(msgspec.Struct, frozen=True):
         assert isinstance(column_type, ColumnType)
         return column_type
 
+    def find_cascade(self, table: TableSchema) -> Cascade | None:
+        """Return an action that can change the rows of `table`."""
+        names = set(table.value_names)
+        actions = (c for c in self.cascades if c.action == "ON DELETE CASCADE" or names & {*c.column_names})
+        return next(actions, None)
+
     def has_columns(self, columns: Mapping[str, ColumnType | str], key_names: Collection[str]) -> bool:
         """Return whether `columns` has the same names in the same order, and the same readable types.
 
@@ -154,6 +160,24 @@ def fetch_columns(
     return tables
 
 
+def fetch_storage_ids(connection: Connection, table_names: Collection[str]) -> dict[str, list[int]]:
+    """Return InnoDB's ids of each table's partitions, which `TRUNCATE` replaces.
+
+    Raises `ConfigError` without the privilege `PROCESS`. The server scans its whole dictionary.
+    """
+    prefix = _build_file_pattern(connection.server.database)
+    patterns = {name: f"^{prefix}/{_build_file_pattern(name)}(#.*)?$" for name in table_names}
+    view_name = "innodb_sys_tables" if connection.server.is_mariadb else "innodb_tables"
+    rows = connection.query(
+        f"SELECT name, table_id FROM information_schema.{view_name} "
+        f"WHERE name REGEXP {quote_text('|'.join(patterns.values()) or '^$')} ORDER BY table_id"
+    )
+    return {
+        name: [table_id for path, table_id in rows if re.match(pattern, _decode_text(path))]
+        for name, pattern in patterns.items()
+    }
+
+
 def check_layout(context: Context, layout: TableLayout, table: TableSchema) -> None:
     """Raise `ConfigError` unless the log of a table with `layout` has every change to `table`."""
     label = f"{context.label}: table {table.name!r}"
@@ -166,14 +190,13 @@ def check_layout(context: Context, layout: TableLayout, table: TableSchema) -> N
             raise ConfigError(f"{label}: column {column.name!r} cannot be read: {actual}", hint)
         if column != _build_column(context, column.name, actual):
             raise ConfigError(f"{label}: column {column.name!r} has changed its type or its collation")
-    for cascade in () if layout.logs_cascades else layout.cascades:
-        if cascade.action == "ON DELETE CASCADE" or {*cascade.column_names} & {*table.value_names}:
-            raise ConfigError(
-                f"{label} has the foreign key {cascade.constraint_name!r} with {cascade.action}, whose "
-                "changes the binary log omits",
-                "Recreate that foreign key with RESTRICT, and make those changes in the application or in a "
-                "trigger. Or upgrade to MySQL 9.6, which logs them.",
-            )
+    if not layout.logs_cascades and (cascade := layout.find_cascade(table)):
+        raise ConfigError(
+            f"{label} has the foreign key {cascade.constraint_name!r} with {cascade.action}, whose "
+            "changes the binary log omits",
+            "Recreate that foreign key with RESTRICT, and make those changes in the application or in a "
+            "trigger. Or upgrade the server and its primary to MySQL 9.6, which logs them.",
+        )
 
 
 def describe_table(connection: Connection, table_name: str, layout: TableLayout) -> TableDescription:
@@ -197,6 +220,16 @@ def fetch_size(connection: Connection, table_name: str) -> tuple[int, int]:
         f"WHERE table_schema = database() AND table_name = {quote_text(table_name)}"
     )
     return next(((count or 0, size or 0) for name, count, size in rows if name == table_name), (0, 0))
+
+
+def _build_file_pattern(name: str) -> str:
+    """In a file name, some letters that are not ASCII are `@` and two characters from a table."""
+    return re.sub(
+        r"\W",
+        lambda match: f"@{ord(match[0]):04x}" if match[0].isascii() else f"@({ord(match[0]):04x}|..)",
+        name,
+        flags=re.ASCII,
+    )
 
 
 def _resolve_column(definition: str, collation: str, extra: str) -> ColumnType | str:

@@ -1,30 +1,24 @@
 """Connections to a server, within the query budget. No exception of the driver leaves this module."""
 
 import socket
-import ssl
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from typing import Any, NamedTuple
-from urllib.parse import parse_qsl, unquote, unquote_to_bytes, urlsplit
 
 import pymysql
 
 from crossfeed.config.sources import MySqlConfig
+from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, CrossfeedError, LogGapError, TableLockedError, TransientError
 from crossfeed.sources.context import ShardContext
 from crossfeed.sources.keepalive import enable_keepalive
+from crossfeed.sources.mysql.urls import TLS_HINT, build_driver_arguments, parse_url
 
 Context = ShardContext[MySqlConfig]
 
 TIMEOUT_SECONDS = 10
 SCAN_TIMEOUT_SECONDS = 3600
-_SSL_MODES = ("disabled", "preferred", "required", "verify_ca", "verify_identity")
-_URL_OPTIONS = ("ssl_mode", "ssl_ca", "ssl_cert", "ssl_key")
-_URL_HINT = (
-    "Write mysql://USER:PASSWORD@HOST:PORT/DATABASE, with special characters percent-encoded. The options "
-    f"are {', '.join(_URL_OPTIONS)}, and ssl_mode is one of {', '.join(_SSL_MODES)}."
-)
 # Results keep each column's own character set, which is how the binary log has them. An invalid date can
 # be the bound of a key range. A generated primary key is in row events, so the catalog must show it.
 _SESSION_SETTINGS = (
@@ -35,7 +29,7 @@ _SESSION_SETTINGS = (
 )
 _ACCESS_ERROR_CODES = (1044, 1045, 1049, 1130, 1251, 1698, 1820, 1862, 3118, 3159, 4151)
 _PRIVILEGE_ERROR_CODES = (1142, 1143, 1227)
-_NO_SUCH_TABLE, _LOCK_TIMEOUT, _BINLOG_UNREADABLE = 1146, 1205, 1236
+_NO_SUCH_TABLE, _LOCK_TIMEOUT, _BINLOG_UNREADABLE, _TLS_UNAVAILABLE = 1146, 1205, 1236, 2026
 
 
 class ServerIdentity(NamedTuple):
@@ -46,6 +40,15 @@ class ServerIdentity(NamedTuple):
     server_id: str
     database: str
     account: str
+
+    @property
+    def origin(self) -> str:
+        return get_origin(self.server_id)
+
+
+def get_origin(server_id: str) -> str:
+    """Return the part of a `ServerIdentity.server_id` that is in the GTIDs of the server's transactions."""
+    return server_id.partition(" at ")[0]
 
 
 def quote_name(name: str) -> str:
@@ -66,15 +69,15 @@ class _MeteredConnection(pymysql.Connection):
 
 
 class Connection:
-    """One thread uses it at a time. Any thread may `close` it."""
+    """To the URL's host, or to `address`. One thread uses it at a time. Any thread may `close` it."""
 
     _driver: Any
 
-    def __init__(self, context: Context) -> None:
-        self.context, self.is_closed = context, False
+    def __init__(self, context: Context, address: Address | None = None) -> None:
+        self.context, self.is_closed, self.url = context, False, parse_url(context.label, context.url)
         with self.translate_errors():
             self._driver = _MeteredConnection(
-                **_parse_url(context),
+                **build_driver_arguments(context.label, self.url, address or self.url.address),
                 autocommit=True,
                 connect_timeout=TIMEOUT_SECONDS,
                 read_timeout=TIMEOUT_SECONDS,
@@ -87,6 +90,7 @@ class Connection:
                 context.charge_request()
             self._driver.connect()
         self.socket: socket.socket = vars(self._driver)["_sock"]
+        self.thread_id: int = self._driver.thread_id()
         try:
             enable_keepalive(self.socket)
             self.server = self._prepare_session()
@@ -107,10 +111,15 @@ class Connection:
         with self.translate_errors():
             self._driver._execute_command(command, arguments)
 
+    def fetch_client_address(self, thread_id: int) -> str | None:
+        """Return the host and the port of that thread's client, or None if this user has no such thread."""
+        rows = self.query(f"SELECT host FROM information_schema.processlist WHERE id = {thread_id}")
+        return rows[0][0] if rows else None
+
     def has_server_thread(self) -> bool:
         """Ask on another connection whether the server still runs a command of this one."""
         with closing(Connection(self.context)) as other:
-            condition = f"id = {self._driver.thread_id()} AND command <> 'Sleep'"
+            condition = f"id = {self.thread_id} AND command <> 'Sleep'"
             rows = other.query(f"SELECT 1 FROM information_schema.processlist WHERE {condition}")
             return bool(rows) and other.server == self.server
 
@@ -133,7 +142,9 @@ class Connection:
 
     def build_error(self, code: int, server_message: str) -> CrossfeedError:
         message = f"{self.context.label}: {server_message}"
-        if code in _ACCESS_ERROR_CODES or "CERTIFICATE_VERIFY_FAILED" in message:
+        if code == _TLS_UNAVAILABLE or "CERTIFICATE_VERIFY_FAILED" in message:
+            return ConfigError(message, TLS_HINT)
+        if code in _ACCESS_ERROR_CODES:
             hint = "Check the URL's user, password, database and TLS options."
             return ConfigError(message, self.format_grants() if hasattr(self, "server") else hint)
         if code in _PRIVILEGE_ERROR_CODES:
@@ -181,19 +192,25 @@ class ConnectionPool:
         self._idle: list[Connection] = []
         self._open: set[Connection] = set()
         self._server_id: str | None = None
+        self._stream_thread: tuple[int, str | None] | None = None
         self._is_closed = False
 
-    def open_connection(self) -> Connection:
-        """Return a new connection, which `close` closes."""
-        connection = Connection(self.context)
-        with self._lock:
-            self._server_id = self._server_id or connection.server.server_id
-            if not self._is_closed and self._server_id == connection.server.server_id:
-                self._open.add(connection)
-                return connection
-        connection.close()
-        problem = "the session is closed" if self._is_closed else "the URL now leads to another server"
-        raise TransientError(f"{self.context.label}: {problem}")
+    def open_stream_connection(self) -> Connection:
+        """Return the first connection. The server of each later one must have its thread.
+
+        A copy of a server's disk has the same identifiers, and may run at the same time.
+        """
+        connection = self._open_connection()
+        self._stream_thread = connection.thread_id, connection.fetch_client_address(connection.thread_id)
+        return connection
+
+    @contextmanager
+    def open_temporary_connection(self) -> Iterator[Connection]:
+        connection = self._open_connection()
+        try:
+            yield connection
+        finally:
+            self._discard(connection)
 
     @contextmanager
     def acquire(self, is_new: bool = False) -> Iterator[Connection]:
@@ -203,7 +220,7 @@ class ConnectionPool:
             idle = self._idle.pop() if self._idle else None
         for connection in replaced:
             self._discard(connection)
-        connection = idle or self.open_connection()
+        connection = idle or self._open_connection()
         try:
             yield connection
         except BaseException:
@@ -218,41 +235,26 @@ class ConnectionPool:
         for connection in connections:
             self._discard(connection)
 
+    def _open_connection(self) -> Connection:
+        connection = Connection(self.context)
+        with self._lock:
+            self._server_id = self._server_id or connection.server.server_id
+            self._open.add(connection)
+        try:
+            if self._is_closed:
+                raise TransientError(f"{self.context.label}: the session is closed")
+            if self._server_id != connection.server.server_id:
+                raise TransientError(f"{self.context.label}: the URL now leads to another server")
+            if (thread := self._stream_thread) and connection.fetch_client_address(thread[0]) != thread[1]:
+                raise TransientError(
+                    f"{self.context.label}: the URL now leads to a server that is not sending the binary log"
+                )
+        except BaseException:
+            self._discard(connection)
+            raise
+        return connection
+
     def _discard(self, connection: Connection) -> None:
         with self._lock:
             self._open.discard(connection)
         connection.close()
-
-
-def _parse_url(context: Context) -> dict[str, Any]:
-    """Return the driver's arguments. A message quotes no part of the URL, which may hold a password."""
-    try:
-        url = urlsplit(context.url)
-        options, port = dict(parse_qsl(url.query, strict_parsing=bool(url.query))), url.port
-    except ValueError:
-        raise ConfigError(f"{context.label}: the URL is malformed", _URL_HINT) from None
-    mode = options.get("ssl_mode", "verify_identity" if "ssl_ca" in options else "preferred").lower()
-    database = unquote(url.path.removeprefix("/"))
-    has_all_parts = url.scheme in ("mysql", "mariadb") and url.hostname and url.username and database
-    is_ambiguous = url.fragment or "@" in url.path + url.query
-    if not has_all_parts or is_ambiguous or mode not in _SSL_MODES or options.keys() - {*_URL_OPTIONS}:
-        raise ConfigError(f"{context.label}: the URL lacks a part, or has an unknown option", _URL_HINT)
-    arguments = {
-        "host": url.hostname,
-        "port": port or 3306,
-        "user": unquote(url.username or ""),
-        "password": unquote_to_bytes(url.password or ""),
-        "database": database,
-        "ssl_disabled": mode == "disabled",
-    }
-    if mode == "disabled" or (mode == "preferred" and "ssl_cert" not in options):
-        return arguments
-    try:
-        tls = ssl.create_default_context(cafile=options.get("ssl_ca"))
-        if "ssl_cert" in options:
-            tls.load_cert_chain(options["ssl_cert"], options.get("ssl_key"))
-    except OSError as error:
-        raise ConfigError(f"{context.label}: cannot load ssl_ca, ssl_cert or ssl_key: {error}") from None
-    tls.check_hostname = mode == "verify_identity"
-    tls.verify_mode = ssl.CERT_REQUIRED if mode.startswith("verify") else ssl.CERT_NONE
-    return arguments | {"ssl": tls}

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from crossfeed.model.errors import ConfigError, ProblemList
+from crossfeed.sources.mysql.catalog import fetch_storage_ids
 from crossfeed.sources.mysql.connection import Connection
 
 OFFSET_BITS = 38
@@ -84,7 +85,7 @@ def check_settings(connection: Connection) -> Settings:
                 f"{label}: the binary log is filtered by database, so it can omit DDL and TRUNCATE",
                 "Remove binlog_do_db and binlog_ignore_db from the server's options, and restart it.",
             )
-        if not settings.logs_replicated_changes and _is_replica(connection):
+        if not settings.logs_replicated_changes and is_replica(connection):
             raise ConfigError(
                 f"{label} is a replica that does not log the changes which it applies",
                 "Use the primary's URL, or restart the replica with log_slave_updates = ON.",
@@ -115,6 +116,19 @@ def list_warnings(connection: Connection) -> list[str]:
             )
     if settings.get("gtid_mode", "ON") != "ON":
         warnings.append(f"gtid_mode is {settings['gtid_mode']}, so a failover costs a repair. Set it to ON.")
+    if settings.logs_cascades and is_replica(connection):
+        warnings.append(
+            "This replica does not log the actions of foreign keys if its primary precedes MySQL 9.6, or has "
+            "innodb_native_foreign_keys = ON. Each update or delete from such a primary then costs a repair "
+            "of the tables that those actions can change."
+        )
+    try:
+        fetch_storage_ids(connection, ())
+    except ConfigError:
+        warnings.append(
+            "InnoDB's table ids cannot be read, so a TRUNCATE under sql_log_bin = 0 is not noticed. "
+            f"Run: GRANT PROCESS ON *.* TO {connection.server.account};"
+        )
     return warnings
 
 
@@ -142,9 +156,14 @@ def _fetch_log_status(connection: Connection) -> tuple:
     )
 
 
-def _is_replica(connection: Connection) -> bool:
+def fetch_replica_status(connection: Connection) -> list[tuple]:
+    """Return a row for each source from which MySQL replicates."""
+    has_new_syntax = connection.server.version >= (8, 0, 22)
+    return connection.query("SHOW REPLICA STATUS" if has_new_syntax else "SHOW SLAVE STATUS")
+
+
+def is_replica(connection: Connection) -> bool:
     if connection.server.is_mariadb:
         names = "'Slaves_running', 'wsrep_cluster_size'"
         return any(int(row[1]) for row in connection.query(f"SHOW STATUS WHERE Variable_name IN ({names})"))
-    has_new_syntax = connection.server.version >= (8, 0, 22)
-    return bool(connection.query("SHOW REPLICA STATUS" if has_new_syntax else "SHOW SLAVE STATUS"))
+    return bool(fetch_replica_status(connection))

@@ -6,6 +6,7 @@ from contextlib import closing, contextmanager
 from msgspec.structs import replace
 
 from crossfeed.config.sources import MySqlConfig
+from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ProblemList
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
@@ -13,14 +14,15 @@ from crossfeed.sources.base import Source
 from crossfeed.sources.discovery import DiscoveredTable
 from crossfeed.sources.identity import SourceIdentity
 from crossfeed.sources.mysql import catalog, server
-from crossfeed.sources.mysql.connection import Connection, ConnectionPool
+from crossfeed.sources.mysql.connection import Connection, ConnectionPool, Context
 from crossfeed.sources.mysql.log.commit_gate import CommitBarrier
-from crossfeed.sources.mysql.log.gtids import parse_gtid_set
-from crossfeed.sources.mysql.log.reader import BinlogReader, Boundary
-from crossfeed.sources.mysql.log.table_log import TableLog, TableStates
+from crossfeed.sources.mysql.log.reader import Boundary, check_boundary
+from crossfeed.sources.mysql.log.replica_gate import ListedReplica
 from crossfeed.sources.mysql.reads.checksums import MySqlChecksums
 from crossfeed.sources.mysql.reads.filters import estimate_selectivity
+from crossfeed.sources.mysql.replicas import list_replica_warnings
 from crossfeed.sources.mysql.session import MySqlSession
+from crossfeed.sources.mysql.urls import parse_url
 from crossfeed.sources.mysql.warm_up import compile_kernels
 from crossfeed.sources.reads import DEFAULT_CHUNK_ROW_COUNT
 from crossfeed.sources.session import SessionRequest, SourceSession
@@ -30,6 +32,10 @@ class MySqlSource(Source[MySqlConfig]):
     """One database of a MySQL or MariaDB server. Nothing is created in it, and nothing is written."""
 
     logs_every_write = True
+
+    def __init__(self, context: Context) -> None:
+        super().__init__(context)
+        self._replicas: dict[Address, ListedReplica] = {}
 
     def discover_tables(self) -> Iterator[DiscoveredTable]:
         with self._connect() as connection:
@@ -86,20 +92,19 @@ class MySqlSource(Source[MySqlConfig]):
 
     def check_log_access(self) -> None:
         with self._connect() as connection:
-            log = TableLog(self.context, connection.server.database, [], TableStates())
-            BinlogReader(
-                connection, log, Boundary(server.fetch_head(connection)), parse_gtid_set(connection, None)
-            )
+            check_boundary(connection, Boundary(server.fetch_head(connection)))
 
     def check_new_log(self, tables: Sequence[TableSchema]) -> None:
         self.check_log_access()
 
     def list_warnings(self) -> list[str]:
         with self._connect() as connection:
-            return server.list_warnings(connection)
+            return server.list_warnings(connection) + list_replica_warnings(connection)
 
     def open_session(self, request: SessionRequest) -> SourceSession:
-        return MySqlSession(self.context, request)
+        addresses = parse_url(self.context.label, self.context.url).replica_addresses
+        self._replicas = {item: self._replicas.get(item) or ListedReplica(item) for item in addresses}
+        return MySqlSession(self.context, request, list(self._replicas.values()))
 
     @contextmanager
     def open_table_reader(self, table: TableSchema) -> Iterator[MySqlChecksums]:

@@ -57,6 +57,9 @@ STATE_TYPE = np.dtype(
             "gtid_number",  # -1 for a group whose GTID is unknown, and 0 outside a group.
             "range_count",
             "is_two_phase",  # The group starts, commits or rolls back an ALTER (binlog_alter_two_phase).
+            "may_omit_cascades",  # The group updates or deletes rows while InnoDB runs the foreign keys.
+            "boundary_may_omit_cascades",  # The same, for a group that has ended.
+            "empty_origin",  # `gtid_high ^ gtid_low` of the last transaction without an XID event.
         )
     ]
 )
@@ -64,6 +67,7 @@ STATE_TYPE = np.dtype(
 _compile = numba.njit(cache=True, nogil=True)
 _inline = numba.njit(inline="always")
 _ARTIFICIAL_FLAG, _STATEMENT_END_FLAG, _STANDALONE_FLAG = 0x20, 1, 1
+_NO_FOREIGN_KEY_CHECKS_FLAG, _SQL_FOREIGN_KEYS_FLAG = 0x02, 0x10
 _COMMIT_ID_FLAG, _XA_FLAGS, _ALTER_PHASE_FLAGS = 0x02, 0xC0, 0x0E
 _BEGIN, _COMMIT, _SAVEPOINT = (
     np.array(list(text), np.uint8) for text in (b"BEGIN", b"COMMIT", b"SAVEPOINT ")
@@ -116,6 +120,8 @@ def end_group(states: np.ndarray, gtid_ranges: Integers) -> None:
     state.group, state.mapped_count, state.boundary_row_count = NO_GROUP, 0, state.row_count
     state.boundary_offset, state.boundary_size = state.offset, state.event_size
     state.boundary_crc = state.event_crc
+    state.boundary_may_omit_cascades |= state.may_omit_cascades
+    state.may_omit_cascades = 0
     if state.gtid_number:
         last = state.range_count - 1
         is_same_origin = (
@@ -207,6 +213,9 @@ def scan_events(
             if end - text == len(_BEGIN) and _starts_with(data, text, end, _BEGIN, 0, len(_BEGIN)):
                 state.group = TRANSACTION_GROUP
             elif end - text == len(_COMMIT) and _starts_with(data, text, end, _COMMIT, 0, len(_COMMIT)):
+                if state.empty_origin != state.gtid_high ^ state.gtid_low:
+                    state.empty_origin = state.gtid_high ^ state.gtid_low
+                    return AT_EVENT, index
                 end_group(states, gtid_ranges)
             elif not _starts_with(data, text, end, _SAVEPOINT, 0, len(_SAVEPOINT)):
                 return AT_EVENT, index
@@ -234,8 +243,11 @@ def scan_events(
             table_id, entry = _read_integer(data, body, 6), state.mapped_count - 1
             while entry >= 0 and mapped_tables[entry, 0] != table_id:
                 entry -= 1
-            if _read_integer(data, body + 6, 2) & _STATEMENT_END_FLAG:
+            row_flags = _read_integer(data, body + 6, 2)
+            if row_flags & _STATEMENT_END_FLAG:
                 state.mapped_count = 0
+            if _ROW_KINDS[kind] and not row_flags & (_NO_FOREIGN_KEY_CHECKS_FLAG | _SQL_FOREIGN_KEYS_FLAG):
+                state.may_omit_cascades = 1
             if entry < 0:
                 return AT_EVENT, index
             if mapped_tables[entry, 1] >= 0:

@@ -1,19 +1,24 @@
-"""The transactions that a position includes, in the terms in which another server can continue from it."""
+"""The transactions that a position includes, in the terms in which another server can be compared with it."""
 
+import itertools
 import re
 import struct
 import uuid
 from abc import ABC, abstractmethod
+from typing import Self
 
-from crossfeed.sources.mysql.connection import Connection, quote_text
-
-_COM_BINLOG_DUMP, _COM_BINLOG_DUMP_GTID, _THROUGH_GTID_FLAG = 0x12, 0x1E, 4
+from crossfeed.sources.mysql.connection import Connection
 
 
 class GtidSet(ABC):
-    """`str` gives the server's notation. That is empty after a transaction whose GTID is not understood."""
+    """`str` gives the server's notation. That is empty after a transaction whose GTID is not understood.
+
+    Attributes:
+        has_repetition: Whether `add_range` has had a transaction that was already in the set.
+    """
 
     is_complete = True
+    has_repetition = False
 
     def add_range(self, high: int, low: int, first: int, last: int) -> None:
         """Add a row of the `gtid_ranges` of `event_kernels`."""
@@ -23,12 +28,16 @@ class GtidSet(ABC):
             self._add_range(high, low, first, last)
 
     @abstractmethod
-    def is_executed(self, connection: Connection) -> bool:
-        """Return whether the server may have all of these transactions."""
+    def includes(self, other: Self) -> bool:
+        """Return whether a server with these GTIDs has applied those of `other`, which is complete."""
 
     @abstractmethod
-    def request_later_events(self, connection: Connection, replica_id: int) -> None:
-        """Ask for all transactions other than these. The server refuses if it has purged one."""
+    def list_origins(self) -> set[str]:
+        """Return the `ServerIdentity.origin` of each server that first ran one of these transactions."""
+
+    @abstractmethod
+    def format_origin(self, high: int, low: int) -> str:
+        """Return the `ServerIdentity.origin` in a GTID of `event_kernels`."""
 
     @abstractmethod
     def _add_range(self, high: int, low: int, first: int, last: int) -> None: ...
@@ -39,10 +48,11 @@ class MySqlGtidSet(GtidSet):
 
     def __init__(self, text: str) -> None:
         self._ranges: dict[str, list[tuple[int, int]]] = {}
-        for server_uuid, *ranges in (item.strip().split(":") for item in text.split(",") if item):
-            self.is_complete &= all(re.fullmatch(r"[\d-]+", item) for item in ranges)  # No tags.
-            bounds = (item.split("-") for item in ranges if self.is_complete)
-            self._ranges[server_uuid] = [(int(item[0]), int(item[-1])) for item in bounds]
+        for server_uuid, *items in (item.strip().split(":") for item in text.split(",") if item):
+            untagged = list(itertools.takewhile(re.compile(r"[\d-]+").fullmatch, items))
+            self.is_complete &= untagged == items
+            bounds = (item.split("-") for item in untagged)
+            self._ranges.setdefault(server_uuid, []).extend((int(item[0]), int(item[-1])) for item in bounds)
 
     def __str__(self) -> str:
         items = self._ranges.items() if self.is_complete else ()
@@ -51,50 +61,71 @@ class MySqlGtidSet(GtidSet):
     def may_contain(self, server_uuid: str, number: int) -> bool:
         return not self.is_complete or any(a <= number <= b for a, b in self._ranges.get(server_uuid, ()))
 
-    def is_executed(self, connection: Connection) -> bool:
-        query = f"SELECT @@gtid_mode = 'ON' AND gtid_subset({quote_text(str(self))}, @@global.gtid_executed)"
-        return bool(connection.query(query)[0][0])
+    def includes(self, other: Self) -> bool:
+        return all(
+            any(a <= first and last <= b for a, b in self._ranges.get(server_uuid, ()))
+            for server_uuid, ranges in other._ranges.items()
+            for first, last in ranges
+        )
 
-    def request_later_events(self, connection: Connection, replica_id: int) -> None:
+    def list_origins(self) -> set[str]:
+        return set(self._ranges)
+
+    def format_origin(self, high: int, low: int) -> str:
+        return str(uuid.UUID(bytes=struct.pack("<qq", high, low)))
+
+    def encode(self) -> bytes:
+        """Return the set in the format of `COM_BINLOG_DUMP_GTID`."""
         encoded = struct.pack("<Q", len(self._ranges))
         for server_uuid, ranges in self._ranges.items():
             encoded += uuid.UUID(server_uuid).bytes + struct.pack("<Q", len(ranges))
             encoded += b"".join(struct.pack("<QQ", first, last + 1) for first, last in ranges)
-        header = struct.pack("<HIIQI", _THROUGH_GTID_FLAG, replica_id, 0, 4, len(encoded))
-        connection.send_command(_COM_BINLOG_DUMP_GTID, header + encoded)
+        return encoded
 
     def _add_range(self, high: int, low: int, first: int, last: int) -> None:
-        server_uuid = str(uuid.UUID(bytes=struct.pack("<qq", high, low)))
+        ranges = self._ranges.setdefault(self.format_origin(high, low), [])
+        self.has_repetition |= any(a <= last and first <= b for a, b in ranges)
         merged: list[tuple[int, int]] = []
-        for start, end in sorted([*self._ranges.get(server_uuid, ()), (first, last)]):
+        for start, end in sorted([*ranges, (first, last)]):
             if merged and start <= merged[-1][1] + 1:
                 merged[-1] = (merged[-1][0], max(end, merged[-1][1]))
             else:
                 merged.append((start, end))
-        self._ranges[server_uuid] = merged
+        ranges[:] = merged
 
 
 class MariaDbGtidSet(GtidSet):
-    """The server id and the number of the last transaction, by replication domain."""
+    """As in `gtid_binlog_state`, each domain's last transaction follows the others of that domain.
+
+    Attributes:
+        numbers: By replication domain and server id, the number of the last transaction.
+    """
 
     def __init__(self, text: str) -> None:
         parts = (map(int, item.split("-")) for item in text.split(",") if item)
-        self._last_gtids = {domain: (server_id, number) for domain, server_id, number in parts}
+        self.numbers = {(domain, server_id): number for domain, server_id, number in parts}
 
     def __str__(self) -> str:
-        items = self._last_gtids.items() if self.is_complete else ()
-        return ",".join(f"{domain}-{server_id}-{number}" for domain, (server_id, number) in items)
+        items = self.numbers.items() if self.is_complete else ()
+        return ",".join(f"{domain}-{server_id}-{number}" for (domain, server_id), number in items)
 
-    def is_executed(self, connection: Connection) -> bool:
-        executed = MariaDbGtidSet(connection.query("SELECT @@gtid_binlog_pos")[0][0])._last_gtids
-        return all(executed.get(domain, (0, -1))[1] >= gtid[1] for domain, gtid in self._last_gtids.items())
+    def format_position(self) -> str:
+        """Return the last transaction of each domain, as in `gtid_binlog_pos`."""
+        return ",".join({item.partition("-")[0]: item for item in str(self).split(",")}.values())
 
-    def request_later_events(self, connection: Connection, replica_id: int) -> None:
-        connection.query(f"SET @slave_connect_state = '{self}', @slave_gtid_strict_mode = 1")
-        request_events(connection, replica_id, "", 4)
+    def includes(self, other: Self) -> bool:
+        last_numbers = MariaDbGtidSet(other.format_position()).numbers
+        return all(self.numbers.get(key, -1) >= number for key, number in last_numbers.items())
+
+    def list_origins(self) -> set[str]:
+        return {str(server_id) for _, server_id in self.numbers}
+
+    def format_origin(self, high: int, low: int) -> str:
+        return str(low)
 
     def _add_range(self, high: int, low: int, first: int, last: int) -> None:
-        self._last_gtids[high] = (low, last)
+        self.has_repetition |= first <= self.numbers.pop((high, low), -1)
+        self.numbers[high, low] = last
 
 
 def parse_gtid_set(connection: Connection, text: str | None) -> GtidSet:
@@ -104,12 +135,18 @@ def parse_gtid_set(connection: Connection, text: str | None) -> GtidSet:
     return gtids
 
 
+def fetch_replicated_gtids(connection: Connection) -> str:
+    """Return text that changes with each GTID that the server applies as a replica."""
+    if connection.server.is_mariadb:
+        return ",".join(sorted(connection.query("SELECT @@gtid_slave_pos")[0][0].split(",")))
+    items = map(str.strip, connection.query("SELECT @@global.gtid_executed")[0][0].split(","))
+    return ",".join(item for item in items if not item.startswith(connection.server.origin))
+
+
 def fetch_gtid_set(connection: Connection) -> GtidSet:
+    """Return the transactions of the server's binary log, including those of purged files."""
     is_mariadb = connection.server.is_mariadb
-    expression = "@@gtid_binlog_pos" if is_mariadb else "if(@@gtid_mode = 'ON', @@global.gtid_executed, NULL)"
+    expression = (
+        "@@gtid_binlog_state" if is_mariadb else "if(@@gtid_mode = 'ON', @@global.gtid_executed, NULL)"
+    )
     return parse_gtid_set(connection, connection.query(f"SELECT {expression}")[0][0])
-
-
-def request_events(connection: Connection, replica_id: int, file_name: str, file_offset: int) -> None:
-    arguments = struct.pack("<IHI", file_offset, 0, replica_id) + file_name.encode()
-    connection.send_command(_COM_BINLOG_DUMP, arguments)

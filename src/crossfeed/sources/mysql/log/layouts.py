@@ -4,11 +4,15 @@ DDL under `sql_log_bin = 0`, as in a rolling schema change, is not in the log. S
 compared with the catalog periodically, and before a checkpoint covers rows that they have decoded. A
 difference may also come from DDL that the log has not reached yet, so it counts only if it remains at the
 head of a reading.
+
+An unlogged `TRUNCATE` keeps the layout, but replaces InnoDB's ids of the table. Those are compared in the
+same way, but only periodically, since reading them scans the server's dictionary.
 """
 
 import math
 import time
-from collections.abc import Set
+from collections.abc import Collection, Set
+from typing import NamedTuple
 
 from crossfeed.model.errors import ConfigError, TableLockedError
 from crossfeed.sources.mysql.catalog import (
@@ -16,9 +20,10 @@ from crossfeed.sources.mysql.catalog import (
     check_layout,
     fetch_columns,
     fetch_layout,
+    fetch_storage_ids,
     lock_definition,
 )
-from crossfeed.sources.mysql.connection import ConnectionPool
+from crossfeed.sources.mysql.connection import Connection, ConnectionPool
 from crossfeed.sources.mysql.log.statements import ADDED_COLUMN
 from crossfeed.sources.mysql.log.table_log import TableLog
 from crossfeed.sources.mysql.server import check_settings, fetch_head
@@ -27,26 +32,36 @@ _RETRY_INTERVAL = 2.0
 _SETTINGS_INTERVAL = 10.0
 
 
+class _Reading(NamedTuple):
+    """A table at `head_offset`. A field is None if it cannot be read."""
+
+    head_offset: int
+    layout: TableLayout | None
+    storage_ids: list[int] | None = None
+
+
 class LayoutLoader:
     """Reads the layout of each table that needs one, and gives it to `log` at the head of that reading."""
 
     def __init__(self, pool: ConnectionPool, log: TableLog) -> None:
         self._pool, self._log = pool, log
-        self._readings: dict[str, tuple[int, TableLayout]] = {}
-        self._comparisons: dict[str, tuple[int, TableLayout | None]] = {}  # None: it cannot be captured.
+        self._readings: dict[str, _Reading] = {}
+        self._comparisons: dict[str, _Reading] = {}
+        self._storage_comparisons: dict[str, _Reading] = {}  # These hold no checkpoint back.
+        self._can_read_storage_ids = True
         self._failed_at: dict[str, float] = {}
         self._settings_checked_at = -math.inf
         self._settings_problem = ""
 
     @property
     def next_offset(self) -> int | None:
-        pending = (*self._readings.values(), *self._comparisons.values())
-        return min((offset for offset, _ in pending), default=None)
+        pending = (*self._readings.values(), *self._comparisons.values(), *self._storage_comparisons.values())
+        return min((item.head_offset for item in pending), default=None)
 
     @property
     def comparison_offset(self) -> int:
         """The offset at which all pending comparisons with the catalog are complete."""
-        return max((offset for offset, _ in self._comparisons.values()), default=0)
+        return max((item.head_offset for item in self._comparisons.values()), default=0)
 
     def read_first_layouts(self) -> int:
         """Read those of new tables and new columns. Return the offset from which they are all in use."""
@@ -62,7 +77,7 @@ class LayoutLoader:
                     if known_names == table.value_names:
                         continue
             self._read_layout(name)
-        return max((offset for offset, _ in self._readings.values()), default=0)
+        return max((item.head_offset for item in self._readings.values()), default=0)
 
     def update_layouts(self, offset: int) -> None:
         """`offset` is the log's last boundary. The reader must not have passed one at `next_offset`."""
@@ -71,10 +86,15 @@ class LayoutLoader:
         for name in self._log.problems.keys() - self._readings.keys():
             if time.monotonic() - self._failed_at.get(name, -math.inf) > _RETRY_INTERVAL:
                 self._read_layout(name)
-        for name, (head_offset, layout) in list(self._readings.items()):
-            if head_offset <= offset:
-                self._log.set_layout(name, layout)
+        for name, reading in list(self._readings.items()):
+            if reading.head_offset <= offset:
+                assert reading.layout
+                self._log.set_layout(name, reading.layout)
+                self._compare_storage_ids(name, reading)
                 del self._readings[name]
+        if self._can_read_storage_ids:
+            for name in self._log.layouts.keys() - self._log.storage_ids.keys():
+                self._start_storage_comparison(name)
 
     def _check_settings(self) -> None:
         """The new connection also shows whether the URL still leads to this server."""
@@ -96,6 +116,11 @@ class LayoutLoader:
                     name, f"{label} no longer logs the foreign key actions of table {name!r}"
                 )
         self.confirm_layouts(self._log.layouts.keys())
+        with self._pool.acquire() as connection:
+            actual_ids = self._fetch_storage_ids(connection, self._log.layouts)
+        for name, storage_ids in actual_ids.items():
+            if storage_ids != self._log.storage_ids.get(name):
+                self._start_storage_comparison(name)
         self._settings_checked_at = time.monotonic()
 
     def confirm_layouts(self, table_names: Set[str]) -> bool:
@@ -111,40 +136,79 @@ class LayoutLoader:
         return is_confirmed
 
     def _confirm_under_lock(self, name: str) -> bool:
-        try:
-            head_offset, actual = self._fetch_reading(name)
-        except TableLockedError:
+        if not (reading := self._try_reading(name)):
             return False
-        except ConfigError:
-            with self._pool.acquire() as connection:
-                self._comparisons[name] = fetch_head(connection).offset, None
-            return False
-        if self._log.layouts[name].has_columns(actual.columns, actual.primary_key):
+        if self._has_columns(name, reading):
             return True
-        self._comparisons[name] = head_offset, actual
+        self._comparisons[name] = reading
         return False
 
-    def _complete_comparisons(self, offset: int) -> None:
-        for name, (head_offset, actual) in list(self._comparisons.items()):
-            if head_offset <= offset:
-                del self._comparisons[name]
-                layout = self._log.layouts.get(name)
-                if layout and not (actual and layout.has_columns(actual.columns, actual.primary_key)):
-                    cause = "was altered by DDL that is not in the binary log (sql_log_bin)"
-                    self._log.remove_layout(name, f"{self._pool.context.label}: table {name!r} {cause}")
+    def _start_storage_comparison(self, name: str) -> None:
+        is_due = time.monotonic() - self._failed_at.get(name, -math.inf) > _RETRY_INTERVAL
+        if is_due and name not in self._storage_comparisons:
+            if (reading := self._try_reading(name)) and reading.storage_ids is not None:
+                self._storage_comparisons[name] = reading
+            else:
+                self._failed_at[name] = time.monotonic()
 
-    def _fetch_reading(self, name: str) -> tuple[int, TableLayout]:
+    def _complete_comparisons(self, offset: int) -> None:
+        for name, reading in list(self._comparisons.items()):
+            if reading.head_offset <= offset:
+                del self._comparisons[name]
+                if name in self._log.layouts and not self._has_columns(name, reading):
+                    self._log.remove_layout(name, self._describe_unlogged_ddl(name, "altered"))
+        for name, reading in list(self._storage_comparisons.items()):
+            if reading.head_offset <= offset:
+                del self._storage_comparisons[name]
+                self._compare_storage_ids(name, reading)
+
+    def _has_columns(self, name: str, reading: _Reading) -> bool:
+        actual = reading.layout
+        return actual is not None and self._log.layouts[name].has_columns(actual.columns, actual.primary_key)
+
+    def _compare_storage_ids(self, name: str, reading: _Reading) -> None:
+        if reading.storage_ids is not None and name in self._log.layouts:
+            if self._log.storage_ids.get(name, reading.storage_ids) != reading.storage_ids:
+                self._log.gaps[name] = self._describe_unlogged_ddl(name, "truncated or rebuilt")
+            self._log.storage_ids[name] = reading.storage_ids
+
+    def _describe_unlogged_ddl(self, name: str, participle: str) -> str:
+        cause = f"was {participle} by DDL that is not in the binary log (sql_log_bin)"
+        return f"{self._pool.context.label}: table {name!r} {cause}"
+
+    def _fetch_storage_ids(self, connection: Connection, names: Collection[str]) -> dict[str, list[int]]:
+        try:
+            storage_ids = fetch_storage_ids(connection, names)
+        except ConfigError:
+            self._can_read_storage_ids = False
+            return {}
+        self._can_read_storage_ids = True
+        return storage_ids
+
+    def _try_reading(self, name: str) -> _Reading | None:
+        """Return None while the table is locked."""
+        try:
+            return self._fetch_reading(name)
+        except TableLockedError:
+            return None
+        except ConfigError:
+            with self._pool.acquire() as connection:
+                return _Reading(fetch_head(connection).offset, None)
+
+    def _fetch_reading(self, name: str) -> _Reading:
         with self._pool.acquire() as connection, lock_definition(connection, name):
             layout = fetch_layout(connection, name, self._settings.logs_cascades)
-            return fetch_head(connection).offset, layout
+            storage_ids = self._fetch_storage_ids(connection, [name]).get(name)
+            return _Reading(fetch_head(connection).offset, layout, storage_ids)
 
     def _read_layout(self, name: str) -> None:
         if self._settings_problem:
             return
         try:
-            head_offset, layout = self._fetch_reading(name)
-            check_layout(self._pool.context, layout, self._log.tables[name])
-            self._readings[name] = (head_offset, layout)
+            reading = self._fetch_reading(name)
+            assert reading.layout
+            check_layout(self._pool.context, reading.layout, self._log.tables[name])
+            self._readings[name] = reading
         except (ConfigError, TableLockedError) as error:
             self._failed_at[name] = time.monotonic()
             self._log.remove_layout(name, str(error))

@@ -1,37 +1,36 @@
 """The stream of a binary log, delivered to a `TableLog` group by group."""
 
-import secrets
 import struct
 import time
 import zlib
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.model.errors import LogGapError, TransientError
+from crossfeed.model.errors import LogGapError
 from crossfeed.sources.mysql.connection import Connection
 from crossfeed.sources.mysql.log import event_kernels as events
-from crossfeed.sources.mysql.log.gtids import GtidSet, request_events
+from crossfeed.sources.mysql.log.event_stream import (
+    FIRST_OFFSET,
+    HEADER,
+    EventStream,
+    parse_checksum_size,
+    parse_file_name,
+)
+from crossfeed.sources.mysql.log.gtids import GtidSet, parse_gtid_set
 from crossfeed.sources.mysql.log.row_events import RowEvents
 from crossfeed.sources.mysql.log.statements import Statement, format_xid, parse_xa_statement
-from crossfeed.sources.mysql.log.table_log import TableLog
-from crossfeed.sources.mysql.packets import PacketBuffer, read_packed_integer
+from crossfeed.sources.mysql.log.table_log import TableLog, TableStates
+from crossfeed.sources.mysql.packets import read_packed_integer
 from crossfeed.sources.mysql.server import OFFSET_BITS, BinlogPosition
 
 MAX_BATCH_SIZE = 32 << 20
-_HEADER = struct.Struct("<IBIIIH")
-_FIRST_OFFSET = 4
 _THREAD_SPECIFIC_FLAG, _ARTIFICIAL_FLAG, _IGNORABLE_FLAG = 0x04, 0x20, 0x80
 _COMPRESSED_QUERY = 165
 _COMPRESSION_FIELD, _UNCOMPRESSED_SIZE_FIELD, _ZSTD = 2, 3, 0
 _SMALL_READ_SIZE, _RECEIVE_INTERVAL = 256 << 10, 0.002
-# MariaDB's capability 4 is for GTID events. The heartbeat's period is in nanoseconds.
-_STREAM_SETTINGS = (
-    "SET @master_binlog_checksum = @@global.binlog_checksum, @source_binlog_checksum = "
-    "@@global.binlog_checksum, @master_heartbeat_period = 1000000000, @source_heartbeat_period = 1000000000, "
-    "@mariadb_slave_capability = 4"
-)
 
 
 class Boundary(msgspec.Struct, frozen=True, array_like=True):
@@ -48,17 +47,29 @@ class Boundary(msgspec.Struct, frozen=True, array_like=True):
     event_crc: int = 0
 
 
+class FileEnd(NamedTuple):
+    """The last boundary that the stream had in a file. `names_next_file` if a rotation event followed."""
+
+    boundary: Boundary
+    names_next_file: bool
+
+
 class BinlogReader:
-    """Reads from `start`, or else every transaction that `gtids` lacks.
+    """Reads from `start`, up to which the log has `gtids`.
 
     Attributes:
         boundary: The end of the last group that `log` has committed.
         gtids: The transactions up to there.
         commit_offset: The end of the last of them that InnoDB commits in the order of the log.
+        empty_origins: The servers that first ran one of them which may be empty in this log.
+        file_end: That of the first file that the stream has left since the caller cleared this.
     """
 
-    def __init__(self, connection: Connection, log: TableLog, start: Boundary | None, gtids: GtidSet) -> None:
+    def __init__(self, connection: Connection, log: TableLog, start: Boundary, gtids: GtidSet) -> None:
         self.gtids, self.commit_offset = gtids, 0
+        self.empty_origins: set[str] = set()
+        self.file_end: FileEnd | None = None
+        self._has_read_rotation = False
         self._label, self._log = connection.context.label, log
         self._states = np.zeros(1, events.STATE_TYPE).view(np.recarray)
         self._state = self._states[0]
@@ -68,17 +79,11 @@ class BinlogReader:
         self._table_names = list(log.tables)
         self._name_prefixes = [_encode_name(connection.server.database) + _encode_name(n) for n in log.tables]
         self._set_table_maps(list(self._name_prefixes))
-        connection.query(_STREAM_SETTINGS)
-        self._state.checksum_size = 4 * (connection.query("SELECT @source_binlog_checksum")[0][0] != "NONE")
-        # The server ends another stream that has the same id.
-        replica_id = 1 << 31 | secrets.randbits(31)
-        if start is None:
-            gtids.request_later_events(connection, replica_id)
-        elif (first_offset := start.position.file_offset - start.event_size) >> 32:
+        if (first_offset := start.position.file_offset - start.event_size) >> 32:
             raise LogGapError(f"{self._label}: the protocol cannot resume at {start.position}, beyond 4 GiB")
-        else:
-            request_events(connection, replica_id, start.position.file_name, first_offset)
-        self._buffer = PacketBuffer(connection, connection.context.config.max_log_delay)
+        self._stream = EventStream(connection)
+        self._stream.request_events(start.position.file_name, first_offset)
+        self._buffer = self._stream.buffer
         self._data = self._buffer.data
         self._read_preamble(start)
 
@@ -92,7 +97,7 @@ class BinlogReader:
             )
             outcome, buffer.start = self._scan(buffer.data, buffer.start, buffer.end, events.PACKETS)
             if outcome == events.AT_OTHER_PACKET:
-                payload = self._read_event()
+                payload = self._stream.read_event()
                 self._scan_all(payload, events.ONE_EVENT)
             is_full = max(self._log.byte_count, self._log.open_byte_count) >= MAX_BATCH_SIZE
             if outcome == events.AT_STOP or is_full:
@@ -107,34 +112,24 @@ class BinlogReader:
                 time.sleep(_RECEIVE_INTERVAL)  # Otherwise each transaction would cost a wake-up.
         self._flush()
 
-    def _read_preamble(self, start: Boundary | None) -> None:
-        """A stream begins with the file's name and its format. Then comes the event that `start` names."""
-        rotation = self._read_event()[events.HEADER_SIZE :]
-        self._file_name = rotation[8 : len(rotation) - self._state.checksum_size].decode()
-        self._read_format(self._read_event())
-        position = start.position if start else BinlogPosition(self._file_name, _FIRST_OFFSET)
-        self.boundary = msgspec.structs.replace(
-            start or Boundary(position), file_created_at=self._file_created_at
-        )
-        self._state.offset = self._state.boundary_offset = position.file_offset
-        is_same_file = not start or start.file_created_at in (0, self._file_created_at)
-        if start and start.event_size and is_same_file:
-            event = self._read_event()
+    def _read_preamble(self, start: Boundary) -> None:
+        """After the file's name and its format comes the event that `start` names."""
+        self._file_name = parse_file_name(self._stream.read_event(), self._stream.checksum_size)
+        self._read_format(self._stream.read_event())
+        self.boundary = msgspec.structs.replace(start, file_created_at=self._file_created_at)
+        self._state.offset = self._state.boundary_offset = start.position.file_offset
+        is_same_file = start.file_created_at in (0, self._file_created_at)
+        if start.event_size and is_same_file:
+            event = self._stream.read_event()
             is_same_file = zlib.crc32(event[: len(event) - self._state.checksum_size]) == start.event_crc
         if not is_same_file:
             raise LogGapError(
-                f"{self._label}: the binary log was replaced, and has other events before {position}"
+                f"{self._label}: the binary log was replaced, and has other events before {start.position}"
             )
 
-    def _read_event(self) -> bytes:
-        payload = self._buffer.read_payload()
-        if payload[0]:
-            raise TransientError(f"{self._label} has ended the stream of its binary log")
-        return payload[1:]
-
     def _read_format(self, event: bytes) -> None:
-        self._file_created_at = _HEADER.unpack_from(event)[0]
-        self._state.checksum_size = 4 * (event[-5] == 1)
+        self._file_created_at = HEADER.unpack_from(event)[0]
+        self._state.checksum_size = parse_checksum_size(event)
 
     def _set_table_maps(self, table_maps: list[bytes]) -> None:
         self._table_maps = table_maps
@@ -183,6 +178,8 @@ class BinlogReader:
         committed_count = int(state.boundary_row_count)
         if committed_count >= 0:
             self._deliver_rows(self._row_events[:committed_count])
+            if state.boundary_may_omit_cascades:
+                self._log.add_cascade_gaps()
             self._log.commit_group()
             position = BinlogPosition(self._file_name, int(state.boundary_offset))
             self.boundary = Boundary(
@@ -193,7 +190,10 @@ class BinlogReader:
             for gtid_range in self._gtid_ranges[: state.range_count].tolist():
                 self.gtids.add_range(*gtid_range)
         self._deliver_rows(self._row_events[max(committed_count, 0) : state.row_count])
+        if state.may_omit_cascades:
+            self._log.add_cascade_gaps()
         state.boundary_row_count, state.row_count, state.range_count, state.commit_offset = -1, 0, 0, 0
+        state.boundary_may_omit_cascades = 0
 
     def _deliver_rows(self, row_events: events.Integers) -> None:
         for index in np.unique(row_events[:, 3]).tolist() if len(row_events) else ():
@@ -208,7 +208,7 @@ class BinlogReader:
 
     def _handle_event(self, event: bytes) -> None:
         state = self._state
-        _, kind, _, _, next_offset, flags = _HEADER.unpack_from(event)
+        _, kind, _, _, next_offset, flags = HEADER.unpack_from(event)
         body = event[events.HEADER_SIZE : state.event_end - state.event_start]
         self._flush()
         if kind == events.TABLE_MAP:
@@ -249,14 +249,17 @@ class BinlogReader:
             self._log.discard_prepared(xid)
         elif statement.text.startswith("ROLLBACK"):
             self._log.roll_back_rows()
+        elif statement.text == "COMMIT":
+            self.empty_origins.add(self.gtids.format_origin(self._state.gtid_high, self._state.gtid_low))
         elif not verb:
             self._log.add_statement(statement)
-        is_last = verb in ("COMMIT", "ROLLBACK") or statement.text == "ROLLBACK"
+        is_last = verb in ("COMMIT", "ROLLBACK") or statement.text in ("COMMIT", "ROLLBACK")
         if is_last or self._state.group != events.TRANSACTION_GROUP:
             self._end_group()
 
     def _rotate(self, file_name: str, is_artificial: bool) -> None:
         """The next boundary is the end of the new file's first event, which has the time of its creation."""
+        self._has_read_rotation |= not is_artificial
         if not is_artificial or file_name == self._file_name:
             return
         numbers = (BinlogPosition(name, 0).offset >> OFFSET_BITS for name in (self._file_name, file_name))
@@ -264,13 +267,21 @@ class BinlogReader:
             raise LogGapError(
                 f"{self._label}: the binary log continues from {self._file_name} with {file_name}"
             )
-        self._file_name, self._state.offset, self._state.boundary_offset = file_name, _FIRST_OFFSET, 0
+        self.file_end = self.file_end or FileEnd(self.boundary, self._has_read_rotation)
+        self._file_name, self._state.offset, self._state.boundary_offset = file_name, FIRST_OFFSET, 0
+        self._has_read_rotation = False
 
     def _skip_to(self, file_offset: int) -> None:
         """Pass events that the server has not sent, or that are no part of a group."""
         if file_offset > self._state.offset:
             self._state.offset, self._state.event_size = file_offset, 0
             self._end_group()
+
+
+def check_boundary(connection: Connection, boundary: Boundary) -> None:
+    """Raise `LogGapError` unless the server can continue from `boundary`. This uses up `connection`."""
+    log = TableLog(connection.context, connection.server.database, [], TableStates())
+    BinlogReader(connection, log, boundary, parse_gtid_set(connection, None))
 
 
 def _encode_name(name: str) -> bytes:

@@ -34,6 +34,7 @@ _INERT_PATTERN = re.compile(
     re.IGNORECASE,
 )
 _DDL_PATTERN = re.compile(r"(CREATE|ALTER|DROP|RENAME|TRUNCATE|REPAIR|OPTIMIZE)\b", re.IGNORECASE)
+_REBUILD_PATTERN = re.compile(r"(ALTER|TRUNCATE|OPTIMIZE)\b|(CREATE|DROP)\b.*\bINDEX\b", re.I | re.DOTALL)
 _DML_PATTERN = re.compile(r"(INSERT|REPLACE|UPDATE|DELETE|SELECT|WITH)\b", re.IGNORECASE)
 _XA_PATTERN = re.compile(r"XA (START|END|COMMIT|ROLLBACK) (X'[0-9a-fA-F]*',X'[0-9a-fA-F]*',-?\d+)")
 _NO_COLUMN_KEYWORDS = {
@@ -88,8 +89,7 @@ def parse_xa_statement(statement: Statement) -> tuple[str, str] | None:
 
 def find_effect(statement: Statement, database: str, name: str, layout: TableLayout) -> TableLayout | Effect:
     """Return the layout that the table `database.name` has afterwards, if it keeps its rows."""
-    prefix = _PREFIX_PATTERN.match(statement.text)
-    text = statement.text[prefix.end() if prefix else 0 :]
+    text = _remove_prefix(statement.text)
     if not text or _INERT_PATTERN.match(text):
         return layout
     if _DML_PATTERN.match(text):
@@ -113,6 +113,17 @@ def find_effect(statement: Statement, database: str, name: str, layout: TableLay
         is_about_database and database.lower() in {item for _, item in names}
     )
     return Effect.REDEFINED if is_named else layout
+
+
+def may_rebuild_table(statement: Statement, name: str) -> bool:
+    """Return whether InnoDB may give the table `name` new ids, if `find_effect` follows the statement."""
+    text = _remove_prefix(statement.text)
+    return bool(_REBUILD_PATTERN.match(text)) and _may_mention(text, name)
+
+
+def _remove_prefix(text: str) -> str:
+    prefix = _PREFIX_PATTERN.match(text)
+    return text[prefix.end() if prefix else 0 :]
 
 
 def _remove_quotes(text: str) -> str:

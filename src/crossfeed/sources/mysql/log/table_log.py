@@ -24,7 +24,7 @@ from crossfeed.sources.mysql.log.row_events import (
     UndecodableEventError,
     decode_row_events,
 )
-from crossfeed.sources.mysql.log.statements import Effect, Statement, find_effect
+from crossfeed.sources.mysql.log.statements import Effect, Statement, find_effect, may_rebuild_table
 
 _MAX_PREPARED_SIZE = 32 << 20
 _MAX_STORED_PREPARED_SIZE = 128 << 10
@@ -52,6 +52,7 @@ class TableStates(msgspec.Struct, frozen=True):
     layouts: dict[str, TableLayout] = {}
     problems: dict[str, str] = {}
     prepared: dict[str, PreparedTransaction] = {}
+    storage_ids: dict[str, list[int]] = {}
 
 
 class TableLog:
@@ -59,6 +60,7 @@ class TableLog:
 
     Attributes:
         problems: Why each table that has no layout cannot be read.
+        storage_ids: The results of `fetch_storage_ids` that no logged statement has outdated.
         gaps: The causes of the gaps in committed groups. The caller removes those that it reports.
         committed_xids: The XA transactions among those groups. The caller removes them too.
     """
@@ -69,6 +71,7 @@ class TableLog:
         self.tables = {table.name: table for table in tables}
         self.layouts = {name: item for name, item in states.layouts.items() if name in self.tables}
         self.problems = {name: item for name, item in states.problems.items() if name in self.tables}
+        self.storage_ids = {name: item for name, item in states.storage_ids.items() if name in self.layouts}
         self.gaps: dict[str, str] = {}
         self.committed_xids: set[str] = set()
         self.byte_count = 0
@@ -98,7 +101,7 @@ class TableLog:
             size += sum(len(table_map) + len(body) for _, table_map, _, body in item.events)
             is_stored = size <= _MAX_STORED_PREPARED_SIZE
             prepared[xid] = item if is_stored else item.omit_tables(event[0] for event in item.events)
-        return TableStates(self.layouts, self.problems, prepared)
+        return TableStates(self.layouts, self.problems, prepared, self.storage_ids)
 
     def take_changes(self) -> dict[str, Changes]:
         changes = {name: concatenate_changes(parts) for name, parts in self._changes.items()}
@@ -113,6 +116,7 @@ class TableLog:
         if self.layouts.pop(name, None):
             self.gaps[name] = problem
         self.problems[name] = problem
+        self.storage_ids.pop(name, None)
         self._omit_from_prepared(name)
 
     def add_rows(self, rows: RowEvents) -> None:
@@ -123,8 +127,24 @@ class TableLog:
         for name in self.tables if names is None else names:
             self._open_gaps.setdefault(name, self._describe_cause(name, cause))
 
+    def add_cascade_gaps(self) -> None:
+        """The open group has changed rows while InnoDB ran the foreign keys, whose actions it does not log.
+
+        MySQL 9.6 applies the events of an older primary like that. Any table may start a chain of actions.
+        """
+        for name, layout in self.layouts.items():
+            if cascade := layout.find_cascade(self.tables[name]):
+                cause = (
+                    f"may have been changed by {cascade.action} of {cascade.constraint_name!r}, which the "
+                    "binary log omits for a transaction from a primary before MySQL 9.6\nHint: Upgrade the "
+                    "primary, with innodb_native_foreign_keys = OFF, or recreate the key with RESTRICT."
+                )
+                self.add_gap(cause, [name])
+
     def add_statement(self, statement: Statement) -> None:
         for name, layout in list(self.layouts.items()):
+            if may_rebuild_table(statement, name):
+                self.storage_ids.pop(name, None)
             effect = find_effect(statement, self._database, name, layout)
             if effect == Effect.TRUNCATED:
                 empty = self.tables[name].arrow_schema.empty_table()
