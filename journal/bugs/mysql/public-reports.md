@@ -1,5 +1,7 @@
 # MySQL and Iceberg: cases from other tools' bug reports
 
+> Superseded in part by [the unlogged TRUNCATE](unlogged-truncate.md).
+
 The cases ran on MySQL 8.4, MariaDB 10.11 and a SQL catalog, through the connector interface unless they name a pipeline. Each find has a control without the trigger, which passed.
 A report gave the topic of a case; it is not always the same bug.
 

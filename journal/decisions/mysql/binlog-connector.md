@@ -1,5 +1,7 @@
 # MySQL: layouts that hold from a known position, and repair for the rest
 
+> Superseded in part by [the proof of continuity](continuity.md) and [the wait for replicas](replica-wait.md).
+
 ## Problem
 
 With stock settings a row event has types but no column names, the log has DDL only as text, and the server sends a transaction before
