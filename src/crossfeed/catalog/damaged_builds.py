@@ -113,4 +113,13 @@ def _define_successor(definition: ViewDefinition, record: ViewRecord, build: int
             names = tuple(column.name for column in table.columns if column.name not in table.key_names)
             origin_builds[mirror.name] = (OriginBuild(definition.build, names),)
     plan = replace(definition.plan, mirrors=tuple(mirrors))
-    return replace(definition, build=build, plan=plan, estimates=estimates, origin_builds=origin_builds)
+    scan_builds = {mirror.table.label: build for mirror in mirrors}
+    return replace(
+        definition,
+        build=build,
+        plan=plan,
+        estimates=estimates,
+        origin_builds=origin_builds,
+        scan_builds=scan_builds,
+        min_scan_builds=(definition.min_scan_builds or {}) | scan_builds,
+    )

@@ -12,6 +12,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from crossfeed.catalog.corrected_tables import merge_min_scan_builds
 from crossfeed.catalog.damaged_builds import is_frozen_as_damaged
 from crossfeed.catalog.digests import compute_table_digests
 from crossfeed.catalog.origins import add_origin_builds
@@ -65,11 +66,23 @@ def assign_groups(
         ]
         builds += [_rename_own_relations(view) for view in views if not can_import_mirrors(config, view)]
         importers = [view for view in views if can_import_mirrors(config, view)]
-        if not {view.name for view in importers}.isdisjoint(stored.catalog.reloaded_views):
-            members = []
+        members = _select_accepted_members(importers, members)
         for build in _import_mirrors(config, importers, members, numbers) if importers else ():
             builds.append(_choose_origins(config, build, builds, existing, stored))
     return builds, next(numbers)
+
+
+def _select_accepted_members(
+    views: Sequence[ViewDefinition], members: Sequence[ViewDefinition]
+) -> list[ViewDefinition]:
+    """Omit the shared mirrors that are older than a correction of one of `views`, and their importers."""
+    rejected = {
+        item.build
+        for item in members
+        for mirror in (item.plan.mirrors if item.is_shared_mirror else ())
+        if not all(view.accepts_scan_build(mirror.table.label, item.get_scan_build(mirror)) for view in views)
+    }
+    return [item for item in members if rejected.isdisjoint(item.mirror_sets)]
 
 
 def _choose_origins(
@@ -82,12 +95,14 @@ def _choose_origins(
     """A shared mirror is copied as it would be for one of its readers, which precede it in `added`."""
     if not build.is_shared_mirror:
         return build
-    reader_names = [item.name for item in added if build.build in item.imports.values()]
+    readers = [item for item in added if build.build in item.imports.values()]
+    reader_names = [item.name for item in readers]
     damaged_names = [item.name for item in existing if is_frozen_as_damaged(item)]
     special_names = [
         name for name in (*stored.catalog.reloaded_views, *damaged_names) if name in reader_names
     ]
-    reader = replace(build, name=(special_names or reader_names)[0])
+    minimums = merge_min_scan_builds(item.min_scan_builds for item in readers)
+    reader = replace(build, name=(special_names or reader_names)[0], min_scan_builds=minimums)
     return replace(add_origin_builds(config, reader, existing, stored), name=build.name)
 
 

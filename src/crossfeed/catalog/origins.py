@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
+from crossfeed.catalog.corrected_tables import assign_min_scan_builds
 from crossfeed.catalog.damaged_builds import is_frozen_as_damaged
 from crossfeed.catalog.digests import compute_column_digests, update_digests
 from crossfeed.config.pipeline import Config
@@ -65,6 +66,8 @@ def _choose_origin_builds(
 def add_origin_builds(
     config: Config, definition: ViewDefinition, existing: Collection[ViewDefinition], stored: ViewSnapshot
 ) -> ViewDefinition:
+    if definition.min_scan_builds is None:
+        definition = assign_min_scan_builds(config, definition, existing, stored.catalog)
     if definition.name in stored.catalog.reloaded_views:
         return definition
     served = {item.name: item for item in existing if stored.is_published(item.build)}
@@ -76,12 +79,23 @@ def add_origin_builds(
     candidates.sort(key=lambda item: (item.build not in own_builds, -item.build))
     if previous and is_frozen_as_damaged(previous):
         candidates = [item for item in candidates if item.group == previous.group]
-    origin_builds = {
-        mirror.name: chosen
-        for mirror in definition.plan.mirrors
-        if (chosen := _choose_origin_builds(config, mirror, candidates, stored))
-    }
-    return replace(definition, origin_builds=origin_builds)
+    origin_builds, scan_builds = {}, {}
+    for mirror in definition.plan.mirrors:
+        # The copy of an invalid mirror is compared with the source.
+        offered = {
+            item.build: definition.build if other.name in item.invalid_mirrors else item.get_scan_build(other)
+            for item in candidates
+            if (other := item.find_mirror(mirror.table))
+        }
+        accepted = {
+            b for b, scan in offered.items() if definition.accepts_scan_build(mirror.table.label, scan)
+        }
+        if chosen := _choose_origin_builds(
+            config, mirror, (c for c in candidates if c.build in accepted), stored
+        ):
+            origin_builds[mirror.name] = chosen
+            scan_builds[mirror.table.label] = min(offered[origin.build] for origin in chosen)
+    return replace(definition, origin_builds=origin_builds, scan_builds=scan_builds)
 
 
 def _list_cheaper_scans(config: Config, views: Iterable[ViewDefinition]) -> set[str]:

@@ -10,9 +10,9 @@ from contextlib import suppress
 import psycopg
 
 from crossfeed.config.loader import load_config
-from crossfeed.storage.owned_record import read_record
+from crossfeed.storage.owned_record import OwnedRecord, read_record
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.storage.records import CaptureRecord, ShardId, read_view_snapshot
+from crossfeed.storage.records import CATALOG_KEY, CaptureRecord, Catalog, ShardId, read_view_snapshot
 from crossfeed.testbed.pipeline import Pipeline
 from tests.pausing import pause_processes
 from tests.waiting import wait_until
@@ -99,6 +99,16 @@ class ObservedPipeline(Pipeline):
 
     def pause_role(self, role):
         return pause_processes(*self.get_role_processes()[role])
+
+
+def rewrite_builds(pipeline, update_build):
+    """Replace each build in the catalog of the stopped `pipeline` by the result of `update_build`."""
+
+    def update_catalog(catalog):
+        return catalog.replace_builds(list(map(update_build, catalog.list_builds())))
+
+    metadata = open_storage(load_config(pipeline.config_path)).metadata
+    OwnedRecord.acquire(metadata, CATALOG_KEY, Catalog, update_catalog)
 
 
 def drop_slot(url):

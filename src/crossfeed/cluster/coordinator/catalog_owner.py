@@ -12,7 +12,9 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from crossfeed.catalog.corrected_tables import complete_min_scan_builds
 from crossfeed.catalog.damaged_builds import read_damaged_builds, replace_damaged_builds
+from crossfeed.catalog.input_digests import assign_input_digests
 from crossfeed.catalog.isolated_builds import exclude_failed_builds
 from crossfeed.catalog.outdated_plans import PLANNER_VERSION, has_outdated_plan
 from crossfeed.catalog.position_scopes import assign_position_scopes
@@ -26,6 +28,7 @@ from crossfeed.catalog.table_growth import find_outgrown_builds
 from crossfeed.cluster.configuration.reload import ConfigWatcher
 from crossfeed.cluster.configuration.statements import decide_statements
 from crossfeed.cluster.coordinator.builds.registry import Builds
+from crossfeed.cluster.coordinator.builds.upgrades import request_reload_repairs
 from crossfeed.cluster.runtime.node import RepeatedErrorLog, wait_for_event
 from crossfeed.config.definitions import check_url_is_known, extract_definitions, merge_definitions
 from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, FencedError, TransientError
@@ -60,7 +63,10 @@ class CatalogOwner:
         views = read_view_snapshot(storage.metadata)
         self._record = OwnedRecord(storage.metadata, CATALOG_KEY, views.catalog, views.catalog_revision)
         config = watcher.adopt_definitions(views.catalog.applied)
-        if (catalog := add_stored_views(assign_position_scopes(views.catalog, config))) != views.catalog:
+        request_reload_repairs(config, storage.metadata, views)
+        catalog = complete_min_scan_builds(assign_position_scopes(views.catalog, config))
+        catalog = catalog.replace_builds(assign_input_digests(catalog.list_builds(), config))
+        if (catalog := add_stored_views(catalog)) != views.catalog:
             self._record.write(catalog)  # After an upgrade. A pending build must not open without its scopes.
         self._checked_phases: object = None
         self._first_request = self._create_first_request()

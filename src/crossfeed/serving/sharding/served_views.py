@@ -69,7 +69,7 @@ class ServedViews:
         self._builds = {build: BuildReports(record) for build, record in committed.records.items()}
         for definition in committed.catalog.definitions:
             if reports := self._builds.get(definition.build):
-                reports.set_initial_cause(definition)
+                reports.set_initial_cause(definition, committed)
         self._minimum_ranks = get_committed_ranks(committed)
         self._upper_bounds: VersionRanks = {}
         self._served: dict[str, ViewRecord] = {}

@@ -13,7 +13,7 @@ from crossfeed.model.errors import TransientError
 from crossfeed.model.position_scopes import get_generation_offset
 from crossfeed.model.status import LOADING_MESSAGE, ShardStatus, SnapshotId, ViewStatus
 from crossfeed.serving.store.view_state import ViewStates
-from crossfeed.storage.records import ViewDefinition, ViewRecord
+from crossfeed.storage.records import ViewDefinition, ViewRecord, ViewSnapshot
 
 BEHIND_GROUP_CAUSE = "the rows that are served are behind the other views of its group"
 _COORDINATOR_SILENCE_TIMEOUT = 10.0
@@ -54,10 +54,10 @@ class BuildReports:
         self.report = ViewReport(record, "starting", False)
         self._reported_at = time.monotonic()
 
-    def set_initial_cause(self, definition: ViewDefinition) -> None:
+    def set_initial_cause(self, definition: ViewDefinition, views: ViewSnapshot) -> None:
         """Show, until the first report, what the stored records say against the build's rows."""
         record = self.report.record
-        cause = describe_repair(record.latest) or describe_unchecked_build(definition)
+        cause = describe_repair(record.latest) or describe_unchecked_build(definition, views)
         if cause := cause or definition.freeze_cause:
             self.report = ViewReport(record, cause, True)
 

@@ -39,8 +39,10 @@ SELECT v.name AS view_name, if(v.is_published, v.version, NULL) AS version,
     if(v.is_published, list_max([postgres_catalog.get_shard_lag(v, s) FOR s IN v.shards]), NULL) AS lag_seconds,
     coalesce(nullif(v.message, ''), [s.source || ': ' || s.message FOR s IN v.shards IF s.message <> ''][1])
         AS message,
-    coalesce(nullif(v.group_name, ''), v.name) AS group_name
-FROM (SELECT v, [postgres_catalog.get_shard_status(v, s) FOR s IN v.shards] AS statuses
+    -- A group keeps its name when the view of that name leaves it, or has yet to join it.
+    coalesce(nullif(v.group_name, ''), v.name || if(v.name IN group_names, ' (alone)', '')) AS group_name
+FROM (SELECT v, [postgres_catalog.get_shard_status(v, s) FOR s IN v.shards] AS statuses,
+        [other.group_name FOR other IN postgres_catalog.get_view_statuses()] AS group_names
     FROM (SELECT unnest(postgres_catalog.get_view_statuses()) AS v));
 
 CREATE VIEW crossfeed.errors AS

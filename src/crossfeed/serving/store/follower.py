@@ -181,7 +181,7 @@ class Follower:
         self._last_dropped_builds = snapshot.catalog.last_dropped_builds
         for definition in snapshot.catalog.definitions:
             if definition.build in self._builds and definition.build not in known_builds:
-                self._builds[definition.build].set_initial_cause(definition)
+                self._builds[definition.build].set_initial_cause(definition, snapshot)
         return snapshot
 
     async def poll_committed_records(self, metadata: MetadataStore) -> None:

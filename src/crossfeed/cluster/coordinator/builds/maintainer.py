@@ -81,6 +81,7 @@ class GroupMaintainer:
         self._latest = store.record  # The committed record, with newer `complete_at` times.
         self._state = transitions.BuildState()
         self._stop_causes: dict[int, str] = {}
+        self._pair_errors: dict[int, str] = {}
         self._paused_builds: frozenset[int] = frozenset()
         self._successors: set[int] = set()
         self._commit_lock = asyncio.Lock()
@@ -136,6 +137,12 @@ class GroupMaintainer:
     def has_paused(self, build: int) -> bool:
         """Return whether no commit that is under way can give the paused `build` a version."""
         return not self._commit_lock.locked() or build in self._paused_builds
+
+    def find_error(self, view: ViewDefinition) -> str | None:
+        """Return what blocks the unpublished build `view`, apart from the views that it reads."""
+        record = self._builds.describe_build(view)
+        cause = self._stop_causes.get(view.build) or self._pair_errors.get(view.build) or self._state.error
+        return cause or (record.describe_settled_error() if record else None)
 
     def describe_origin(self, build: int) -> OriginState | None:
         if build not in self.store.record.mirror_sets:
@@ -454,45 +461,71 @@ class GroupMaintainer:
         finish_version(None if has_changed else record)
         return has_changed
 
+    def _list_ready_builds(self, planned: PlannedVersion, inputs: GroupInputs) -> list[ViewDefinition]:
+        """Return the views that could each get a first version, or begin a takeover."""
+        record, definitions = self._latest, self.planner.definitions
+
+        def is_ready(view: ViewDefinition) -> bool:
+            offsets = self._min_offsets[view.build]
+            if view.is_removed or not transitions.has_reached(record.list_cursors(view), offsets):
+                return False
+            old_view = self._builds.find_predecessor(view)
+            if old_view is None or old_view.group == view.group or self.is_taking_over(view.build):
+                return True
+            return all(
+                (scheduler := inputs.schedulers.get(item))
+                and not scheduler.find_unfinished_logs(record.mirror_sets[item])
+                for item in view.mirror_sets
+            )
+
+        # While the catalog is locked, no build could be published, and a takeover would block the other.
+        if self._builds.catalog_lock.locked() or self._adopted_definitions is not self.definitions:
+            return []
+        # A pipelined successor may have reached a position at which other causes apply.
+        if any(record.mirror_sets[b].cursors != s.cursors for b, s in planned.record.mirror_sets.items()):
+            return []
+        builds = phases.list_publishable_builds(record, definitions, planned.stop_causes)
+        return [definitions[build] for build in builds if is_ready(definitions[build])]
+
     async def _publish_builds(self, planned: PlannedVersion, inputs: GroupInputs) -> bool:
         """Give the views that are ready their first versions, in a commit of their own."""
         record, definitions = self._latest, self.planner.definitions
+        self._pair_errors = {
+            build: cause
+            for build, cause in planned.stop_causes.items()
+            if build not in inputs.input_causes and cause != phases.CATCHING_UP_CAUSE
+        }
+        if not (ready := self._list_ready_builds(planned, inputs)):
+            self._successors, self._state = set(), self._state.set_takeover(False)
+            return False
+        swaps, ready_names = self._builds.create_swap_planner(), {view.name for view in ready}
+        self._reporter.awaited_views = {
+            view.build: min(names)
+            for view in ready
+            if (names := swaps.list_awaited_views(view) - ready_names)
+        }
         predecessors: dict[int, ViewRecord | None] = {}
         taking_over = set()
-        # While the catalog is locked, no build could be published, and a takeover would block the other.
-        can_publish = not self._builds.catalog_lock.locked() and self._adopted_definitions is self.definitions
-        # A pipelined successor may have reached a position at which other causes apply.
-        can_publish &= all(
-            record.mirror_sets[b].cursors == s.cursors for b, s in planned.record.mirror_sets.items()
-        )
-        for build in (
-            phases.list_publishable_builds(record, definitions, planned.stop_causes) if can_publish else ()
-        ):
-            view = definitions[build]
-            if view.is_removed or not transitions.has_reached(
-                record.list_cursors(view), self._min_offsets[build]
-            ):
-                continue
+        for view in swaps.select_builds(ready):
             if (old_view := self._builds.find_predecessor(view)) is None:
-                predecessors[build] = None
+                predecessors[view.build] = None
                 continue
             if old_view.group != view.group:
-                if not self.is_taking_over(build) and not all(
-                    (scheduler := inputs.schedulers.get(item))
-                    and not scheduler.find_unfinished_logs(record.mirror_sets[item])
-                    for item in view.mirror_sets
-                ):
-                    continue
-                taking_over.add(build)
+                taking_over.add(view.build)
                 if not self._builds.maintainers[old_view.group].has_paused(old_view.build):
                     continue
             predecessor = self._builds.describe_build(old_view)
             if predecessor and phases.can_succeed(record, view, predecessor):
-                predecessors[build] = predecessor
+                predecessors[view.build] = predecessor
         self._successors, self._state = taking_over, self._state.set_takeover(bool(taking_over))
-        if not predecessors:
+        if not (swapped := swaps.select_builds(definitions[build] for build in predecessors)):
             return False
-        published = phases.publish_builds(record, definitions, predecessors)
+        predecessors = {view.build: predecessors[view.build] for view in swapped}
+        published = phases.freeze_views(
+            phases.publish_builds(record, definitions, predecessors),
+            definitions,
+            swaps.apply_swap(swapped).find_input_causes(record.group),
+        )
         try:
             async with self._builds.catalog_lock:
                 await self._commit_record(published, waits_for_copy=False)

@@ -10,6 +10,7 @@ not one to publish. Invariants:
    first catches up with the logs, and then *takes over*: its predecessor gets no further version. Its first
    version is at or after all of that one's positions.
 4. A mirror's phase changes no view that does not read it.
+5. A live view has the served definitions of the views in its group that it reads. See `swaps`.
 """
 
 from collections.abc import Collection, Mapping
@@ -186,6 +187,16 @@ def _freeze_view(
         return replace(phase, cause=cause)
     version = committed.version + phase.version_offset
     return Frozen(version, committed.manifest, committed.list_cursors(definition), cause)
+
+
+def freeze_views(record: GroupRecord, definitions: Definitions, causes: Mapping[int, str]) -> GroupRecord:
+    """Keep the live views among `causes`, which are by build, at their versions in `record`."""
+    frozen = {
+        build: _freeze_view(record, definitions[build], phase, cause)
+        for build, cause in causes.items()
+        if isinstance(phase := record.outputs.get(build), Live)
+    }
+    return replace(record, outputs=record.outputs | frozen)
 
 
 def list_publishable_builds(

@@ -5,13 +5,14 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
+from crossfeed.cluster.coordinator.builds.swaps import SwapPlanner, ViewBuilds, is_disagreeing
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.placement import get_range_limit, get_single_range_limit
 from crossfeed.cluster.coordinator.nodes.stragglers import StragglerDetector
 from crossfeed.cluster.coordinator.steps.pacing import VersionPacer, VersionQueue
 from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
 from crossfeed.config.pipeline import Config
-from crossfeed.storage.group_record import Frozen, Live
+from crossfeed.storage.group_record import Frozen, Live, OutputPhase
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import ViewDefinition, ViewRecord
 
@@ -46,6 +47,7 @@ class Builds:
     catalog_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     pacer: VersionPacer = field(default_factory=VersionPacer)
     _views_by_name: dict[str, list[ViewDefinition]] = field(default_factory=dict)
+    _disagreeing_groups: set[int] = field(default_factory=set)
 
     def set_maintainers(self, maintainers: dict[int, "GroupMaintainer"]) -> None:
         self.maintainers, self._views_by_name = maintainers, {}
@@ -55,6 +57,12 @@ class Builds:
         for _, definition in sorted(self.definitions.items()):
             if not (definition.is_shared_mirror or definition.is_removed):
                 self._views_by_name.setdefault(definition.name, []).append(definition)
+        self._disagreeing_groups = {
+            reader.group
+            for reader in self.definitions.values()
+            for name in reader.input_digests or ()
+            if any(is_disagreeing(reader, item) for item in self._views_by_name.get(name, ()))
+        }
         self.update_range_limits()
 
     def update_range_limits(self) -> None:
@@ -100,6 +108,24 @@ class Builds:
         )
         return next(filter(None, errors), None)
 
+    def create_swap_planner(self) -> SwapPlanner:
+        def describe_view(newest: ViewDefinition) -> ViewBuilds:
+            served = self.find_predecessor(newest)
+            successor = None if served is newest else newest
+            error = self.maintainers[newest.group].find_error(successor) if successor else None
+            is_live = served is not None and isinstance(self._get_phase(served), Live)
+            return ViewBuilds(served, is_live, successor, newest.planning_error or error)
+
+        return SwapPlanner({name: describe_view(builds[-1]) for name, builds in self._views_by_name.items()})
+
+    def find_input_causes(self, group: int) -> dict[int, str]:
+        """See `SwapPlanner`. It is needed only during an edit of a view that the group reads."""
+        return (
+            self.create_swap_planner().find_input_causes(group) if group in self._disagreeing_groups else {}
+        )
+
+    def _get_phase(self, definition: ViewDefinition) -> OutputPhase | None:
+        return self.maintainers[definition.group].store.record.outputs.get(definition.build)
+
     def _is_published(self, definition: ViewDefinition) -> bool:
-        phase = self.maintainers[definition.group].store.record.outputs.get(definition.build)
-        return isinstance(phase, Live | Frozen)
+        return isinstance(self._get_phase(definition), Live | Frozen)

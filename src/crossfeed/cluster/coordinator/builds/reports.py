@@ -16,9 +16,14 @@ LOADING_WORKERS_CAUSE = "workers are loading the view"
 
 
 class GroupReporter:
-    """Publishes a report of each view, and logs each change of its error."""
+    """Publishes a report of each view, and logs each change of its error.
+
+    Attributes:
+        awaited_views: By the build of a view that is ready, a view without which it is not published.
+    """
 
     def __init__(self, builds: Builds, planner: VersionPlanner) -> None:
+        self.awaited_views: dict[int, str] = {}
         self._builds = builds
         self._planner = planner
         self._views: list[tuple[ViewDefinition, str | None]] = []
@@ -33,6 +38,7 @@ class GroupReporter:
     def publish_reports(self, record: GroupRecord, error: str | None, stop_causes: Mapping[int, str]) -> None:
         """`error` stops the whole group, and `stop_causes` are by build."""
         self._progress.clear()
+        stop_causes = self._builds.find_input_causes(record.group) | dict(stop_causes)
         reports = [
             self._create_report(record, view, stop_causes.get(view.build) or error, plan_error)
             for view, plan_error in self._views
@@ -72,6 +78,8 @@ class GroupReporter:
                 return self._progress[build]
         if not group.fills.keys().isdisjoint(view.fill_builds):
             return "computing the view from the mirrors of its group"
+        if name := self.awaited_views.get(view.build):
+            return f"waiting for view {name!r}, with which it is published"
         return "applying the changes made during the backfill"
 
     def _describe_load(self, record: ViewRecord) -> str:

@@ -1,25 +1,31 @@
 """The rows that an earlier release may have stored wrongly: their status, and their repair.
 
 The connectors of the releases before `_FIRST_TRUSTED_VERSION` of the planner lost or changed rows after some
-faults. So each of their builds is compared with its sources once, as after a gap in their logs.
+faults. So each of their builds is compared with its sources once, as after a gap in their logs. So is a
+shared mirror with which release 0.4 may have undone the reload of a view.
 """
 
 import logging
 
 from msgspec.structs import replace
 
+from crossfeed.catalog.corrected_tables import list_suspect_mirrors
 from crossfeed.catalog.damaged_builds import report_damaged_build
 from crossfeed.catalog.outdated_plans import PLANNER_VERSION, has_outdated_plan
+from crossfeed.cluster.coordinator.builds import phases
 from crossfeed.cluster.coordinator.builds.gaps import Gap
+from crossfeed.cluster.coordinator.builds.swaps import is_disagreeing
 from crossfeed.cluster.coordinator.builds.transitions import request_repairs
 from crossfeed.config.pipeline import Config
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord
-from crossfeed.storage.records import ViewDefinition, get_view_key, read_view_snapshot
+from crossfeed.storage.records import ViewDefinition, ViewSnapshot, get_view_key, read_view_snapshot
 
 _FIRST_TRUSTED_VERSION = 1
 UPGRADE_REPAIRS_KEY = "upgrade-repairs-requested"
 _REPAIR_CAUSE = "an earlier release has stored its rows"
+_RELOAD_CAUSE = "an earlier release may have undone the reload of a view"
+_INPUT_CAUSE = "it may have another definition of a view that it reads"
 _logger = logging.getLogger(__name__)
 
 
@@ -32,10 +38,52 @@ def describe_outdated_plan(definition: ViewDefinition) -> str | None:
     return f"the plan of an earlier release may give wrong rows, and {outlook}"
 
 
-def describe_unchecked_build(definition: ViewDefinition) -> str | None:
+def describe_unchecked_build(definition: ViewDefinition, views: ViewSnapshot) -> str | None:
     """Return why the build is `stale` in a gateway that has no report of it from a coordinator yet."""
-    is_untrusted = definition.planner_version < _FIRST_TRUSTED_VERSION
-    return describe_outdated_plan(definition) or (_REPAIR_CAUSE if is_untrusted else None)
+    if cause := describe_outdated_plan(definition):
+        return cause
+    if definition.planner_version < _FIRST_TRUSTED_VERSION:
+        return _REPAIR_CAUSE
+    if not views.is_published(definition.build):
+        return None
+    if list_suspect_mirrors(definition):
+        return _RELOAD_CAUSE
+    return _INPUT_CAUSE if _may_disagree_with_group(definition, views) else None
+
+
+def _may_disagree_with_group(definition: ViewDefinition, views: ViewSnapshot) -> bool:
+    """Release 0.4 left such a build live. Until it has `input_digests`, any unfinished edit counts."""
+    active = views.catalog.list_active_builds()
+    served = {item.name: item for item in active if views.is_published(item.build)}
+    members = [item for item in served.values() if item.group == definition.shared_group]
+    if definition.input_digests is not None:
+        return any(is_disagreeing(definition, item) for item in members)
+    newest = {item.name: item for item in active}
+    return any(item.planning_error or item.sql_digest != newest[item.name].sql_digest for item in members)
+
+
+def request_reload_repairs(config: Config, metadata: MetadataStore, views: ViewSnapshot) -> None:
+    """Have each suspect mirror compared with its source. Call it before any maintainer starts."""
+    suspects = {build for item in views.catalog.list_active_builds() for build in list_suspect_mirrors(item)}
+    skipped_sources = _list_sources_without_checksums(config)
+    groups = dict(views.groups)
+    for mirror in (item for item in views.catalog.shared_mirrors if item.build in suspects):
+        shard_ids = [key for key in mirror.get_tables_by_shard() if key.source not in skipped_sources]
+        if shard_ids and views.is_published(mirror.build) and not mirror.is_frozen:
+            _logger.info("mirror %r is compared with its source, because %s", mirror.name, _RELOAD_CAUSE)
+            gaps = dict.fromkeys(shard_ids, Gap(_RELOAD_CAUSE))
+            groups[mirror.group] = phases.request_repairs(groups[mirror.group], mirror.build, gaps)
+    for group, record in groups.items():
+        if record is not views.groups[group]:
+            stored = OwnedRecord(
+                metadata, get_view_key(group), views.groups[group], views.record_revisions[group]
+            )
+            stored.write(record)
+
+
+def _list_sources_without_checksums(config: Config) -> set[str]:
+    """A comparison with one of these would read every table again."""
+    return {name for name, source in config.sources.items() if source.type == "delta"}
 
 
 def request_upgrade_repairs(config: Config, metadata: MetadataStore) -> None:
@@ -44,8 +92,7 @@ def request_upgrade_repairs(config: Config, metadata: MetadataStore) -> None:
     builds = [d.build for d in views.catalog.definitions if d.planner_version < _FIRST_TRUSTED_VERSION]
     if not builds or metadata.get(UPGRADE_REPAIRS_KEY):
         return
-    # Delta Lake computes no checksums, so a comparison would read every table again.
-    skipped_sources = {name for name, source in config.sources.items() if source.type == "delta"}
+    skipped_sources = _list_sources_without_checksums(config)
     for definition in views.catalog.definitions:
         shard_ids = [key for key in definition.get_tables_by_shard() if key.source not in skipped_sources]
         record = views.records.get(definition.build)

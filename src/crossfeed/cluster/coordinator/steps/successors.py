@@ -49,7 +49,9 @@ class SuccessorPlanner:
         loading = {build for build, item in self._base.mirror_sets.items() if item.version is None}
         if self._base.fills or loading - stop_causes.keys():
             return None
-        if phases.list_publishable_builds(parent, self._planner.definitions, stop_causes):
+        if phases.list_publishable_builds(
+            parent, self._planner.definitions, self._first_inputs.list_freeze_causes()
+        ):
             return None  # A first version needs a commit without a successor.
         if not (inputs := self._read_inputs(_MAX_LOG_CHAIN_SECONDS)):
             return None

@@ -71,14 +71,16 @@ class GroupInputs:
         schedulers: By build, for the mirror sets that can advance.
         stop_causes: By build, why a mirror set cannot advance, or why a view cannot be live.
         paused_builds: The views whose successors take over.
+        input_causes: By build, why the views that it reads keep it from being live. Its mirrors go on.
     """
 
     schedulers: dict[int, Scheduler] = field(default_factory=dict)
     stop_causes: dict[int, str] = field(default_factory=dict)
     paused_builds: frozenset[int] = frozenset()
+    input_causes: dict[int, str] = field(default_factory=dict)
 
     def list_freeze_causes(self) -> dict[int, str]:
-        return dict.fromkeys(self.paused_builds, phases.REPLACED_CAUSE) | self.stop_causes
+        return dict.fromkeys(self.paused_builds, phases.REPLACED_CAUSE) | self.input_causes | self.stop_causes
 
 
 class VersionPlanner:
@@ -129,6 +131,8 @@ class VersionPlanner:
         inputs = GroupInputs(
             paused_builds=frozenset(v.build for v in self._views if self._builds.is_paused(v))
         )
+        if self._views:
+            inputs.input_causes = self._builds.find_input_causes(self._views[0].group)
         for build, mirror_set in self.mirror_sets.items():
             definition, scheduler = mirror_set.definition, mirror_set.create_scheduler()
             if build in inputs.paused_builds:
