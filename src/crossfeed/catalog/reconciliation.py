@@ -401,12 +401,13 @@ def reconcile_catalog(
     `sql_views` take the place of the stored ones, but the result's `applied` is still that of `stored`.
     """
     previous = None
+    reads_clock = stored.catalog.reads_clock()  # The old build of an edited view may be its last reader.
     if applied := stored.catalog.applied:
         if select_file_views(config).keys() != applied.definitions.views.keys():
             check_view_names(config, applied.sql_views)
         previous = add_sql_views(merge_definitions(config, applied.definitions), applied.sql_views)
         config = add_sql_views(config, applied.sql_views if sql_views is None else sql_views)
-    reconciliation = _Reconciliation(config, previous, pipeline_id, stored)
+    reconciliation = _Reconciliation(config.add_clock_source(reads_clock), previous, pipeline_id, stored)
     if expands_stars:
         reconciliation.find_added_columns()
     if upgrades_plans:

@@ -17,6 +17,7 @@ from crossfeed.cluster.capture.previous_logs import PreviousLogs
 from crossfeed.cluster.capture.url_files import UrlFiles
 from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import Config
+from crossfeed.config.sql_views import add_sql_views, check_view_names
 from crossfeed.export.location import TableLocation
 from crossfeed.model.addresses import parse_address
 from crossfeed.model.concurrency import map_in_threads
@@ -107,6 +108,11 @@ def check_pipeline(config: Config) -> list[CheckResult]:
         with results[-1].collect_error():
             parse_address(config.monitoring.listen)
     results.append(_check_postgres(config))
+    if catalog.applied and catalog.applied.sql_views:
+        results.append(CheckResult("views of statements"))
+        with results[-1].collect_error():
+            check_view_names(config, catalog.applied.sql_views)
+        config = add_sql_views(config, catalog.applied.sql_views)
     results += _SourceChecker(config, pipeline_id, catalog).check_all()
     results += (_check_export(config, name, storage) for name in config.exports if not metadata_result.errors)
     for error in (error for result in results for error in result.errors):

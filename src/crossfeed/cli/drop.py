@@ -61,6 +61,7 @@ from crossfeed.storage.records import (
     ShardId,
     get_view_key,
     read_capture_records,
+    read_catalog,
     read_view_snapshot,
 )
 from crossfeed.storage.serving_records import SERVING_PREFIX
@@ -106,7 +107,8 @@ def drop_stored_state(
     if storage is None:
         print("Nothing to drop: this configuration has no stored pipeline.")
         return
-    stored_names = sorted({item.name for item in read_view_snapshot(storage.metadata).catalog.definitions})
+    catalog = read_catalog(storage.metadata)
+    stored_names = sorted({item.name for item in catalog.definitions} | catalog.list_defined_views())
     if view_name is None:
         confirm_removal(
             f"This removes pipeline {storage.pipeline_id}: its views ({', '.join(stored_names) or 'none'}), "
@@ -258,11 +260,13 @@ def _list_unread_shards(storage: PipelineStorage) -> list[ShardId]:
 def _release_shards(
     config: Config, storage: PipelineStorage, shard_ids: Sequence[ShardId], abandoned_sources: Collection[str]
 ) -> None:
+    records = read_capture_records(storage.metadata)
+    # No file declares the clock, and its readers may be views of statements, or already removed.
+    config = config.add_clock_source(any(record.source_type == "clock" for record in records.values()))
     sources = SourceCatalog(config, storage.pipeline_id)
     failures = []
     for shard_id in shard_ids:
-        source = config.sources.get(shard_id.source)
-        record = read_record(storage.metadata, shard_id.key, CaptureRecord)
+        source, record = config.sources.get(shard_id.source), records.get(shard_id)
         url_files = UrlFiles(config.local_directory, storage.pipeline_id, shard_id)
         try:
             if _is_abandoned(config, sources, shard_id, abandoned_sources):

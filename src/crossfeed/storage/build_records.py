@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from crossfeed.model.access import AccessEstimate, AccessPath
+from crossfeed.model.clock import CLOCK_SOURCE
 from crossfeed.model.hot_keys import HotKeys
 from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.position_scopes import PositionScopes
@@ -224,6 +225,11 @@ class Catalog(msgspec.Struct, frozen=True):
             }
             names |= {name for name, view in self.applied.sql_views.items() if view.is_materialized}
         return names
+
+    def reads_clock(self) -> bool:
+        return any(
+            mirror.table.source == CLOCK_SOURCE for item in self.definitions for mirror in item.plan.mirrors
+        )
 
     def collect_unbuilt_views(self) -> dict[str, str]:
         """Return the `planning_errors` of the views that have no active build."""

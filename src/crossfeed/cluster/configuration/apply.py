@@ -12,7 +12,6 @@ from contextlib import contextmanager, suppress
 from crossfeed.catalog.reconciliation import check_config, store_catalog
 from crossfeed.cluster.configuration.reload import ConfigWatcher
 from crossfeed.config.definitions import extract_definitions
-from crossfeed.model.clock import CLOCK_SOURCE
 from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.storage.definition_records import (
     DefinitionProblem,
@@ -102,8 +101,7 @@ class SupervisorConfig:
             time.sleep(_POLL_INTERVAL)
             with suppress(TransientError):
                 applied = (catalog := read_catalog(metadata)).applied
-                mirrors = (mirror for item in catalog.definitions for mirror in item.plan.mirrors)
-                self.reads_clock = any(mirror.table.source == CLOCK_SOURCE for mirror in mirrors)
+                self.reads_clock = catalog.reads_clock()
                 for change in (applied, read_request_state(metadata).request):
                     if change and change.request_id not in self._known_request_ids:
                         self._known_request_ids.add(change.request_id)
