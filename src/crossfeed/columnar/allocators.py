@@ -7,6 +7,21 @@ import time
 import pyarrow as pa
 
 _RELEASE_INTERVAL = 10.0
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_MMAP_THRESHOLD_BYTES = 4 << 20  # From this size, NumPy asks for huge pages, which need few page faults.
+
+
+def limit_free_memory(arena_count: int) -> None:
+    """Bound the freed memory that this process and its forks keep. Call it before starting threads.
+
+    By default, glibc has 8 arenas for each core, and raises its thresholds until each keeps up to 64 MiB at
+    its top, which `malloc_trim` releases only in the main arena. Arrow's own pool has a heap for each thread.
+    """
+    pa.set_memory_pool(pa.system_memory_pool())
+    mallopt = ctypes.CDLL(None).mallopt
+    mallopt(_M_ARENA_MAX, arena_count)
+    mallopt(_M_MMAP_THRESHOLD, _MMAP_THRESHOLD_BYTES)
+    mallopt(_M_TRIM_THRESHOLD, 2 * _MMAP_THRESHOLD_BYTES)
 
 
 def start_releasing_free_memory() -> None:

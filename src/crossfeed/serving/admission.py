@@ -79,7 +79,7 @@ class Cancellation:
 
     def raise_if_canceled(self) -> None:
         if error := self._get_error():
-            raise error
+            raise error.copy()
 
     def interrupt_if_canceled(self) -> None:
         """Must be called periodically, since DuckDB forgets an interrupt that comes before a query starts."""

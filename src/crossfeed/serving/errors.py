@@ -7,7 +7,7 @@ import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import StrEnum
-from typing import Any
+from typing import Any, Self
 
 import duckdb
 import pyarrow as pa
@@ -80,6 +80,12 @@ class SqlError(CrossfeedError):
         super().__init__(message, hint)
         self.state = state
 
+    def copy(self) -> Self:
+        """Return an equal error to raise. A stored error would keep the raising frames and their arrays."""
+        error = type(self).__new__(type(self), *self.args)
+        vars(error).update(vars(self))
+        return error
+
 
 class ResultChangedError(SqlError):
     """A statement's columns differ from its description. Drivers prepare it again if they see `routine`."""
@@ -132,6 +138,13 @@ _STATES_BY_EXCEPTION_TYPE = {
     "permission": SqlState.INSUFFICIENT_PRIVILEGE,
     "internal": SqlState.INTERNAL_ERROR,
 }
+
+
+def release_tracebacks(error: BaseException | None) -> None:
+    """Free the frames of a handled `error` and of its causes, which futures and streams keep in cycles."""
+    while error and error.__traceback__:
+        error.__traceback__ = None
+        error = error.__cause__ or error.__context__
 
 
 def encode_error(state: str, message: str, hint: str | None = None) -> str:

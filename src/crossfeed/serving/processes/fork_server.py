@@ -17,6 +17,8 @@ from collections.abc import Callable
 from contextlib import closing
 from functools import partial
 
+from crossfeed.columnar.allocators import limit_free_memory
+from crossfeed.model.concurrency import count_cores
 from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.processes.messages import ReaderSettings
 from crossfeed.serving.processes.reader import run_reader
@@ -37,6 +39,7 @@ class ForkServer:
     """
 
     def __init__(self) -> None:
+        limit_free_memory(count_cores())
         self.connection, server_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with server_end:
             _fork_process("crossfeed-forks", partial(_serve_requests, server_end), self.connection)

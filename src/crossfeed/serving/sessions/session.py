@@ -11,7 +11,7 @@ from crossfeed.columnar.allocators import release_free_memory
 from crossfeed.serving.administration.activity import SessionActivity
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
-from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
+from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, release_tracebacks
 from crossfeed.serving.sessions.executor import Executor, Portal, TransactionStatus
 from crossfeed.serving.sessions.reader import SnapshotReader
 from crossfeed.serving.sessions.subscription import CLIENT_TIMEOUT_SECONDS, Subscription
@@ -152,6 +152,7 @@ class Session:
         except SqlError as error:
             self._activity.finish_statement(error)
             self._client.write_error(error)
+            release_tracebacks(error)
         except Exception as error:
             _logger.exception("internal error in a gateway session")
             raise FatalSqlError(SqlState.INTERNAL_ERROR, f"internal error: {type(error).__name__}") from error

@@ -14,7 +14,13 @@ from crossfeed.cluster.transport.messages import FragmentDone, FragmentRows, Run
 from crossfeed.model.deltas import get_data_name
 from crossfeed.serving.administration.row_filters import filter_version
 from crossfeed.serving.admission import Cancellation
-from crossfeed.serving.errors import SqlError, SqlState, limit_nesting, translate_query_errors
+from crossfeed.serving.errors import (
+    SqlError,
+    SqlState,
+    limit_nesting,
+    release_tracebacks,
+    translate_query_errors,
+)
 from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.execution.runner import StepDeclinedError
 from crossfeed.serving.planning.plan import QueryPlan
@@ -109,6 +115,7 @@ class FragmentServer:
         except StepDeclinedError as error:
             return FragmentDone("failed", error=(DECLINED_STATE, str(error.step_index), None))
         except SqlError as error:
+            release_tracebacks(error)
             if error.state == SqlState.CANNOT_CONNECT_NOW:  # A replica may be able to answer.
                 return FragmentDone("unavailable")
             return FragmentDone("failed", error=(str(error.state), error.message, error.hint))

@@ -41,7 +41,7 @@ class RowStream:
     def take_rows(self, max_row_count: int | None) -> pa.Array:
         """Return some of the next `max_row_count` rows. An empty array means that none is left."""
         if self._error:
-            raise self._error
+            raise self._error.copy()
         with self.close_on_error():
             while not len(self._chunk) and (chunk := self._take_chunk()) is not None:
                 self._chunk = chunk
@@ -64,7 +64,9 @@ class RowStream:
 
     def close(self, error: SqlError | None = None) -> None:
         """Release the query. Reading on raises `error`."""
-        self._error = error or SqlError(SqlState.INVALID_CURSOR_NAME, "the cursor is closed")
+        self._error = (
+            error.copy() if error else SqlError(SqlState.INVALID_CURSOR_NAME, "the cursor is closed")
+        )
         if self._later_chunks:
             self._later_chunks.close()
             self._later_chunks = None
