@@ -1,6 +1,7 @@
 """Limits on running statements: how many at once, for how long, and how to cancel one."""
 
 import asyncio
+import bisect
 import concurrent.futures
 import math
 import threading
@@ -8,13 +9,19 @@ import time
 import zlib
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Coroutine, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, translate_transient_errors
-from crossfeed.serving.node_state import NodeState, QueueEntry
+from crossfeed.serving.errors import (
+    FatalSqlError,
+    OverloadError,
+    SqlError,
+    SqlState,
+    translate_transient_errors,
+)
+from crossfeed.serving.node_state import NodeState, QueueEntry, WorkClass
 from crossfeed.serving.usage import CpuMeter
 
 POLL_INTERVAL_SECONDS = 0.05
@@ -133,6 +140,40 @@ class _Request:
     granted_at: float = 0.0
 
 
+@dataclass(eq=False)
+class Slot:
+    """What a running query holds. It has no `request` while it waits for another queue."""
+
+    queue: "AdmissionQueue"
+    request: _Request | None
+    cancellation: Cancellation
+    is_continuation: bool
+    cpu_meter: AbstractContextManager[None]
+
+    def move_to(self, queue: "AdmissionQueue", max_wait_seconds: float) -> None:
+        """Release the slot, and then wait for one of `queue`. Raises OverloadError."""
+        self.release_request()
+        with self.pause_query():
+            self.request = queue._acquire_slot(self.cancellation, self.is_continuation, max_wait_seconds)
+            self.queue = queue
+
+    def release_request(self) -> None:
+        if request := self.request:
+            self.request = None
+            self.queue._remove_request(request)
+
+    @contextmanager
+    def pause_query(self) -> Iterator[None]:
+        """The query waits in the body, so no CPU time and no growth of memory is its own."""
+        self.cancellation.admitted_at = math.inf
+        self.cpu_meter.__exit__(None, None, None)
+        try:
+            yield
+        finally:
+            self.cpu_meter.__enter__()
+            self.cancellation.admitted_at = time.monotonic()
+
+
 class _TimeSlices:
     """Starts a thread's work once its predecessor's has ended, or has run for `_TIME_SLICE_SECONDS`.
 
@@ -170,6 +211,9 @@ class AdmissionQueue:
 
     A query fails after `timeout_seconds` in the queue. Once the queue has not been empty for that long, it
     is no burst that waiting would absorb, and a tenth of the timeout applies.
+
+    In the queue of `WorkClass.LARGE`, a long query keeps its slot. A query fails at once if its user already
+    has `max_waiter_count` waiting in this process.
     """
 
     def __init__(
@@ -179,7 +223,11 @@ class AdmissionQueue:
         timeout_seconds: float = math.inf,
         node_state: NodeState | None = None,
         measures_cpu: bool = False,
+        work_class: WorkClass = WorkClass.SHORT,
+        max_waiter_count: float = math.inf,
     ) -> None:
+        self.work_class = work_class
+        self._max_waiter_count = max_waiter_count
         self._cpu_meter = CpuMeter() if measures_cpu else nullcontext()
         self._lock = threading.Lock()
         self._slot_count = slot_count
@@ -197,17 +245,30 @@ class AdmissionQueue:
         """Whether a query has lately been refused, and others still wait."""
         return bool(self._waiting) and time.monotonic() - self._rejected_at < self._timeout_seconds
 
+    @property
+    def waiter_count(self) -> int:
+        """Those of this process."""
+        return len(self._waiting)
+
     @contextmanager
-    def hold_slot(self, cancellation: Cancellation, is_continuation: bool = False) -> Iterator[None]:
-        """Wait for a slot. A query that has already returned rows (`is_continuation`) goes first."""
-        request = self._reserved.pop(cancellation, None) or self._acquire_slot(cancellation, is_continuation)
+    def hold_slot(
+        self, cancellation: Cancellation, is_continuation: bool = False, max_wait_seconds: float = math.inf
+    ) -> Iterator[None]:
+        """Wait for a slot. Raises OverloadError, at the latest after `max_wait_seconds`.
+
+        A query of which a part has run (`is_continuation`) goes first, and the queue's timeout spares it.
+        """
+        request = self._reserved.pop(cancellation, None) or self._acquire_slot(
+            cancellation, is_continuation, max_wait_seconds
+        )
+        slot = Slot(self, request, cancellation, is_continuation, self._cpu_meter)
         try:
             cancellation.admitted_at = request.granted_at
-            with self._time_slices.hold_slice(), self._cpu_meter:
+            with self._time_slices.hold_slice(), self._cpu_meter, self._track_slot(slot, max_wait_seconds):
                 yield
         finally:
             cancellation.admitted_at = math.inf
-            self._remove_request(request)
+            slot.release_request()
 
     @contextmanager
     def reserve_slot(self, cancellation: Cancellation) -> Iterator[None]:
@@ -219,18 +280,29 @@ class AdmissionQueue:
             if request := self._reserved.pop(cancellation, None):
                 self._remove_request(request)
 
-    def _acquire_slot(self, cancellation: Cancellation, is_continuation: bool) -> _Request:
+    def _track_slot(self, slot: Slot, max_wait_seconds: float) -> AbstractContextManager[None]:
+        """Lets a subclass use `slot` while the query runs."""
+        return nullcontext()
+
+    def _acquire_slot(
+        self, cancellation: Cancellation, is_continuation: bool, max_wait_seconds: float = math.inf
+    ) -> _Request:
         now = time.monotonic()
-        request = _Request(zlib.crc32(cancellation.user_name.encode()), -now if is_continuation else now)
+        request = _Request(zlib.crc32(cancellation.user_name.encode()), -1 / now if is_continuation else now)
         try:
             with self._lock:
                 self._was_empty_at = self._was_empty_at if self._waiting else now
-                self._waiting.insert(0 if is_continuation else len(self._waiting), request)
+                bisect.insort(self._waiting, request, key=lambda item: item.priority)
                 if request in self._list_first_waiters():
                     self._grant_slots()
+                if not (request.granted_at or is_continuation):
+                    self._check_waiter_count(request)
             if not request.granted_at:
                 cancellation.is_queued = True
-                self._wait_for_slot(request, cancellation, math.inf if is_continuation else now)
+                end_time_slice()
+                self._wait_for_slot(
+                    request, cancellation, math.inf if is_continuation else now, now + max_wait_seconds
+                )
         except BaseException:
             self._remove_request(request)
             raise
@@ -248,32 +320,43 @@ class AdmissionQueue:
             if self._waiting and not self._running:
                 self._waiting[0].wakeup.set()
 
-    def _wait_for_slot(self, request: _Request, cancellation: Cancellation, arrived_at: float) -> None:
+    def _wait_for_slot(
+        self, request: _Request, cancellation: Cancellation, arrived_at: float, deadline: float
+    ) -> None:
         """The first waiter notices when a query has become long, or has ended in another reader."""
         with cancellation.allow_interrupt(request.wakeup.set):
             while not request.granted_at:
                 # Each poll takes the GIL from this reader's running queries.
                 is_idle = self._node_state and not self._running
                 first_interval = _NODE_POLL_INTERVAL if is_idle else POLL_INTERVAL_SECONDS
-                request.wakeup.wait(first_interval if request.is_first else _WAITER_POLL_INTERVAL)
+                interval = first_interval if request.is_first else _WAITER_POLL_INTERVAL
+                request.wakeup.wait(min(interval, deadline - time.monotonic()))
                 request.wakeup.clear()
                 cancellation.raise_if_canceled()
                 with self._lock:
                     if request.is_first and not request.granted_at:
                         self._grant_slots()
                     if not request.granted_at:
-                        self._check_timeout(time.monotonic() - arrived_at)
+                        self._check_timeout((now := time.monotonic()) - arrived_at)
+                        if now >= deadline:
+                            raise OverloadError("no slot is free", self.waiter_count)
+
+    def _check_waiter_count(self, request: _Request) -> None:
+        max_count, is_same_user = (
+            self._max_waiter_count,
+            (item.user_id == request.user_id for item in self._waiting),
+        )
+        if self.waiter_count > max_count and sum(is_same_user) > max_count:
+            cause = f"{max_count} large queries of this user already wait in one reader process"
+            raise OverloadError(cause, self.waiter_count)
 
     def _check_timeout(self, waited_seconds: float) -> None:
         now, timeout = time.monotonic(), self._timeout_seconds
         is_overloaded = now - self._was_empty_at > timeout or now - self._rejected_at < timeout
         if waited_seconds > (timeout / _OVERLOAD_TIMEOUT_DIVISOR if is_overloaded else timeout):
             self._rejected_at = now
-            raise SqlError(
-                SqlState.INSUFFICIENT_RESOURCES,
-                f"the server is overloaded: the query has waited {waited_seconds:.1f} s for other queries",
-                "repeat it later, add cores or gateways, or raise gateway.queue_timeout_seconds",
-            )
+            cause = f"the query has waited {waited_seconds:.1f} s for other queries"
+            raise OverloadError(cause, self.waiter_count)
 
     def _grant_slots(self) -> None:
         if self._waiting:
@@ -287,19 +370,25 @@ class AdmissionQueue:
             first.wakeup.set()
         if self._node_state:
             waiting = self._list_first_waiters()[:_MAX_SHARED_WAITER_COUNT]
-            self._node_state.write_queue(list(map(_get_entry, self._running)), list(map(_get_entry, waiting)))
+            self._node_state.write_queue(
+                list(map(_get_entry, self._running)), list(map(_get_entry, waiting)), self.work_class
+            )
 
     def _choose_requests(self) -> list[_Request]:
         """Return this process's share of the waiters that can start now."""
         now, state = time.monotonic(), self._node_state
         own_entries = list(map(_get_entry, (*self._running, *self._list_first_waiters())))
-        queues = [own_entries, *(state.read_other_queues(now - _MAX_QUEUE_AGE) if state else ())]
+        queues = [
+            own_entries,
+            *(state.read_other_queues(now - _MAX_QUEUE_AGE, self.work_class) if state else ()),
+        ]
         counts, short_counts, waiters = Counter[float](), [0] * len(queues), []
+        short_since = 0 if self.work_class == WorkClass.LARGE else now - LONG_QUERY_SECONDS
         for index, entries in enumerate(queues):
             for user_id, priority, granted_at in entries:
                 if granted_at:
                     counts[user_id] += 1
-                    short_counts[index] += granted_at > now - LONG_QUERY_SECONDS
+                    short_counts[index] += granted_at > short_since
                 else:
                     waiters.append((user_id, index, priority))
         chosen: list[_Request] = []

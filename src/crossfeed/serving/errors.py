@@ -100,6 +100,18 @@ class ResultChangedError(SqlError):
         )
 
 
+class OverloadError(SqlError):
+    """A query has not got its turn. `waiter_count` queries wait in the queue that has refused it."""
+
+    def __init__(self, cause: str, waiter_count: int) -> None:
+        super().__init__(
+            SqlState.INSUFFICIENT_RESOURCES,
+            f"the server is overloaded: {cause}",
+            "repeat it later, add cores or gateways, or raise gateway.queue_timeout_seconds",
+        )
+        self.waiter_count = waiter_count
+
+
 class FatalSqlError(SqlError):
     """Ends the session."""
 

@@ -3,16 +3,15 @@
 import asyncio
 import itertools
 import math
-import mmap
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from pathlib import Path
 
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.errors import build_sql_error
 from crossfeed.serving.execution.database import QueryDatabase
+from crossfeed.serving.memory_budget import measure_private_memory
 from crossfeed.serving.node_state import NodeField, ReaderField
 from crossfeed.serving.store.instance import measure_memory, read_default_memory_limit
 
@@ -93,12 +92,6 @@ class MemoryGrowthLimit:
         cancellation.cancel_statement(build_sql_error("out of memory", cause))
 
 
-def measure_private_memory(process_id: int | str = "self") -> int:
-    """Return the resident bytes that are neither in the shared heap nor in a file. Raises OSError."""
-    _, resident, shared, *_ = map(int, Path(f"/proc/{process_id}/statm").read_bytes().split())
-    return (resident - shared) * mmap.PAGESIZE
-
-
 async def watch_queries(
     database: QueryDatabase, list_cancellations: Callable[[], Sequence[Cancellation]]
 ) -> None:
@@ -118,7 +111,7 @@ async def watch_queries(
             is_busy = oldest and time.monotonic() - oldest.admitted_at > POLL_INTERVAL_SECONDS
             if is_busy or number % _IDLE_POLLS_PER_MEASUREMENT == 0:
                 with suppress(OSError):  # Clients may hold every file descriptor.
-                    state.own[ReaderField.PRIVATE_BYTES] = measure_private_memory() - initial_bytes
+                    database.memory_budget.record_private_bytes(measure_private_memory() - initial_bytes)
             if not (oldest and is_busy):
                 state.own[ReaderField.GROWTH_BYTES : ReaderField.UNSPILLABLE_BYTES + 1] = 0
                 continue

@@ -217,8 +217,14 @@ def test_readers_end_with_the_writer(shop):
     shop.wait_until_exact()
 
 
-def test_query_node_answers_after_its_readers_are_killed(tmp_path):
-    with run_shop(tmp_path, "shard_count = 1") as shop, shop.pipeline.connect() as connection:
+@pytest.fixture(scope="module")
+def sharded_shop(tmp_path_factory):
+    with run_shop(tmp_path_factory.mktemp("sharded"), "shard_count = 1") as shop:
+        yield shop
+
+
+def test_query_node_answers_after_its_readers_are_killed(sharded_shop):
+    with (shop := sharded_shop).pipeline.connect() as connection:
         writer = shop.pipeline.get_role_processes()["query"][0]
         with transfer_continuously(shop), connection.transaction():
             rows = sorted(connection.execute("SELECT * FROM accounts"))
@@ -229,3 +235,34 @@ def test_query_node_answers_after_its_readers_are_killed(tmp_path):
                 wait_for_steps(other, 20)
             assert sorted(connection.execute("SELECT * FROM accounts WHERE id > 0")) == rows
         assert shop.pipeline.get_role_processes()["query"][0] == writer
+
+
+@pytest.mark.parametrize(
+    ("output", "is_paused"),
+    [("sum(length({}))", False), ("sum(1 + length({}))", True), ("repeat({}, 20)", False)],
+    ids=["killed", "paused", "killed_after_rows"],
+)
+def test_query_of_a_lost_reader_is_repeated(sharded_shop, output, is_paused):
+    def find_busy_reader():
+        """Return one that has used 0.7 s of CPU for the query."""
+        return next(
+            (item for item, seconds in start_times.items() if item.cpu_times().user > seconds + 0.7), None
+        )
+
+    shop, sql = sharded_shop, f"SELECT {output.format('md5(repeat(id::text, 9000))')} FROM accounts"
+    wait_until(lambda: len(list_readers(shop, "query")) == READER_COUNT)
+    with (
+        shop.pipeline.connect() as connection,
+        ThreadPoolExecutor(1) as executor,
+        contextlib.ExitStack() as stack,
+    ):
+        start_times = {reader: reader.cpu_times().user for reader in list_readers(shop, "query")}
+        future = executor.submit(connection.execute, sql)
+        reader = wait_until(find_busy_reader)
+        if is_paused:
+            stack.enter_context(pause_processes(reader))
+        else:
+            reader.kill()
+        rows = future.result().fetchall()
+        assert is_process_alive(reader) == is_paused
+    assert len(set(rows)) == len(rows) == ACCOUNT_COUNT or rows == [((32 + is_paused) * ACCOUNT_COUNT,)]

@@ -1,9 +1,6 @@
 """The methods that only large scans use: histograms, bitmaps, sorts in several passes, and wide sums."""
 
-import math
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from threading import Event
 
 import pyarrow.compute as pc
 import pytest
@@ -11,12 +8,16 @@ import pytest
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.private_database import open_private_database
 from crossfeed.model.stored_view import StoredView
-from crossfeed.serving.node_state import NodeField, NodeState, ReaderField
+from crossfeed.serving.admission import Cancellation
+from crossfeed.serving.node_state import NodeState, WorkClass
 from crossfeed.serving.scan.plan import ScanContext
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.scan_requests import Aggregate, Call
 from crossfeed.serving.store.buffers import BufferPool
+from crossfeed.serving.work_classes import get_work_class
 from tests.serving.store.reference import ComparedTable, build_binary, build_relation
+from tests.serving.work import build_queue, hold_work
+from tests.waiting import wait_until
 
 pytestmark = pytest.mark.slow
 
@@ -119,80 +120,40 @@ def test_groups_beyond_the_memory_limit_are_filtered_in_parts(long_table, thread
     assert max(part_sizes) < 1000000
 
 
-def test_only_a_large_aggregation_waits_for_memory(table, monkeypatch):
-    def check_canceled():
-        raise TimeoutError
+@pytest.fixture
+def full_node(monkeypatch):
+    """The queue of a node without free memory. An aggregation is large if it needs over 1,000 bytes."""
+    monkeypatch.setattr("crossfeed.serving.work_classes.MAX_UNRESERVED_BYTES", 1000)
+    monkeypatch.setattr("crossfeed.serving.work_classes.MAX_SCAN_BYTES", 1000)
+    return build_queue(NodeState(), limit_bytes=0, query_bytes=800_000)
 
-    monkeypatch.setattr("crossfeed.serving.scan.aggregation._LARGE_STATE_COUNT", 1000)
-    distinct_counts, plan = [Aggregate("count_distinct", CUSTOMER)], Scan(table.context, table.version).plan
-    with ThreadPoolExecutor(1) as executor:
-        with plan.reserve_memory():
-            waiting = executor.submit(Scan(table.context, table.version).aggregate_rows, [], distinct_counts)
-            assert table.check_groups([], [CITY], [Aggregate("sum", AMOUNT)])
-            with pytest.raises(TimeoutError):
-                Scan(table.context, table.version, (), check_canceled).aggregate_rows([], distinct_counts)
+
+def test_only_a_large_aggregation_waits_for_memory(table, full_node):
+    def count_customers(cancellation):
+        with full_node.hold_slot(cancellation):
+            scan = Scan(table.context, table.version)
+            return scan.aggregate_rows([CITY], [Aggregate("count_distinct", CUSTOMER)])
+
+    with ThreadPoolExecutor(2) as executor:
+        with hold_work(full_node, 0, 2000):
+            waiting = executor.submit(count_customers, waiter := Cancellation())
+            wait_until(lambda: waiter.is_queued)
+            with full_node.hold_slot(Cancellation()):
+                assert table.check_groups([], [STATUS], [Aggregate("sum", AMOUNT)])
+            (canceled := Cancellation()).start_statement(0.1)
+            assert "statement timeout" in str(executor.submit(count_customers, canceled).exception())
             assert not waiting.done()
-        assert len(waiting.result()) == 1
+        assert len(waiting.result()) > 1
 
 
-def raise_timeout():
-    raise TimeoutError
-
-
-@pytest.fixture
-def node():
-    node = NodeState(3)
-    node.values[NodeField.WRITER_BYTES], node.readers[:, ReaderField.HEARTBEAT_AT] = 1200, math.inf
-    return node
-
-
-@pytest.fixture
-def reserve_memory(table, node):
-    """Reserves 200 of the node's 1700 bytes for a scan of the reader at `index`."""
-
-    def reserve_memory(index, check_canceled=raise_timeout):
-        context = ScanContext(open_private_database().cursor, 1, 0, 200, 1, states[index], 1700)
-        return Scan(context, table.version, (), check_canceled).plan.reserve_memory()
-
-    states = [NodeState(3, node.descriptor, index) for index in range(3)]
-    return reserve_memory
-
-
-def is_admitted(reservation):
-    with suppress(TimeoutError), reservation:
-        return True
-    return False
-
-
-def test_large_scans_of_all_readers_stay_within_the_memory_limit(node, reserve_memory):
-    with reserve_memory(0):
-        with reserve_memory(1):
-            assert not is_admitted(reserve_memory(2))
-        assert is_admitted(reserve_memory(2))
-        node.readers[1, ReaderField.PRIVATE_BYTES] = 150
-        assert not is_admitted(reserve_memory(2))
-        node.readers[0, ReaderField.HEARTBEAT_AT] = -math.inf  # The reader is paused.
-        assert is_admitted(reserve_memory(2))
-    node.values[NodeField.WRITER_BYTES], node.readers[0, ReaderField.HEARTBEAT_AT] = 9000, math.inf
-    assert is_admitted(reserve_memory(2))
-
-
-@pytest.mark.parametrize("waiting_index", [0, 1])
-def test_later_scan_does_not_overtake_one_that_waits_for_memory(node, reserve_memory, waiting_index):
-    def block_polling():
-        is_waiting.set()
-        can_poll.wait()
-
-    node.values[NodeField.WRITER_BYTES], is_waiting, can_poll = 9000, Event(), Event()
-    with ThreadPoolExecutor(1) as executor:
-        try:
-            with reserve_memory(0):
-                assert not is_admitted(reserve_memory(2))  # A canceled request must leave the queue.
-                waiting = executor.submit(is_admitted, reserve_memory(waiting_index, block_polling))
-                is_waiting.wait()
-            assert not is_admitted(reserve_memory(0))
-            node.readers[waiting_index, ReaderField.HEARTBEAT_AT] = -math.inf  # The reader is paused.
-            assert is_admitted(reserve_memory(2))
-        finally:
-            can_poll.set()
-    assert waiting.result() and is_admitted(reserve_memory(0))
+@GROUPINGS
+@pytest.mark.parametrize("granted_bytes", [1000, 200_000])
+def test_aggregation_that_gets_a_part_of_its_memory_has_the_same_groups(
+    table, full_node, keys, granted_bytes
+):
+    """With 1,000 bytes, one group does not fit, and the scan must wait for all of its memory."""
+    full_node.max_query_bytes = 4 * granted_bytes
+    aggregates = [Aggregate("count_distinct", LARGE), Aggregate("quantile_upper", LARGE, 0.99)]
+    with full_node.hold_slot(Cancellation()):
+        assert table.check_groups([], keys, aggregates)
+        assert get_work_class() == WorkClass.LARGE

@@ -367,7 +367,12 @@ class RetainSnapshots(_Message, frozen=True):
 
 
 class RunFragment(_Message, frozen=True):
-    """Run `plan`, which reads one view, on a query node's shard of it. See `serving.sharding.fragments`."""
+    """Run `plan`, which reads one view, on a query node's shard of it. See `serving.sharding.fragments`.
+
+    Attributes:
+        is_continuation: A part of the query has run, so the fragment must not be refused.
+        can_decline: Another replica may be idle, so the fragment must not wait in a queue.
+    """
 
     view_name: str
     snapshot_id: SnapshotId
@@ -379,6 +384,8 @@ class RunFragment(_Message, frozen=True):
     returns_summaries: bool = False
     row_filter: str = ""
     subtracted_id: SnapshotId | None = None
+    is_continuation: bool = False
+    can_decline: bool = False
 
 
 class CancelFragment(_Message, frozen=True):
@@ -398,17 +405,20 @@ class FragmentDone(_Message, frozen=True):
 
     Attributes:
         outcome: `unavailable` if the node has yet to reach the snapshot, and `lost` if it is past it.
-        error: The SQLSTATE, message and hint of a query that has `failed`.
+            `interrupted` if the fragment's reader process has ended or is paused.
+        error: The SQLSTATE, message and hint, if the query has `failed` or the node is `overloaded`.
+        waiter_count: The length of the queue that has refused the fragment.
         methods: The flags of `serving.administration.usage.Method`.
         layout_id: Identifies the two versions in the node's memory, if the request has a `subtracted_id`.
     """
 
-    outcome: Literal["complete", "failed", "unavailable", "lost"]
+    outcome: Literal["complete", "failed", "unavailable", "lost", "overloaded", "interrupted"]
     last_rows: FragmentRows | None = None
     error: tuple[str, str, str | None] | None = None
     methods: int = 0
     cpu_seconds: float = 0.0
     layout_id: str = ""
+    waiter_count: int = 0
 
 
 class SynchronizeReplica(_Message, frozen=True):

@@ -14,8 +14,9 @@ import duckdb
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.status import SnapshotId
 from crossfeed.model.types import quote_identifier
-from crossfeed.serving.admission import MIN_USER_QUERY_COUNT, AdmissionQueue, Cancellation
+from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.execution.local_query import LocalQuery
+from crossfeed.serving.memory_budget import MemoryBudget
 from crossfeed.serving.node_state import NodeState
 from crossfeed.serving.scan.plan import ScanContext
 from crossfeed.serving.sql.postgres.server import PostgresServer
@@ -35,6 +36,7 @@ from crossfeed.serving.store.instance import (
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.view_state import ViewStates
 from crossfeed.serving.store.view_store import ViewChanges, ViewStore
+from crossfeed.serving.work_classes import QueryQueue
 
 _MIN_CALL_BYTES = 256 * 2**20
 _UNPLANNED_READ_ERROR = "error('this use of a view is not supported')"
@@ -61,12 +63,9 @@ class QueryDatabase(ViewStore):
         self.fallback_runner = register_fallback(self._instance, self._fallback_server)
         self.system_catalog = read_system_catalog(self._instance)
         self.query_limits = limits = get_query_limits(self._instance, config, len(self.node_state.readers))
-        self.query_queue = AdmissionQueue(
-            limits.slot_count,
-            max(2 * limits.large_query_count, limits.slot_count, MIN_USER_QUERY_COUNT),
-            config.queue_timeout_seconds or math.inf,
-            node_state,
-            measures_cpu=True,
+        self.memory_budget = MemoryBudget(self.node_state, limits.total_bytes)
+        self.query_queue = QueryQueue(
+            limits, config.queue_timeout_seconds or math.inf, self.node_state, self.memory_budget
         )
         super().__init__(cache_directory, get_row_bytes(config, limits.total_bytes), self._declare_views)
         self._expression_database = open_expression_database(limits)
@@ -80,9 +79,7 @@ class QueryDatabase(ViewStore):
             limits.thread_count,
             QUERY_NICENESS,
             limits.memory_bytes,
-            math.ceil(limits.large_query_count / limits.process_count),
             self.node_state,
-            limits.total_bytes,
         )
 
     def close(self) -> None:

@@ -15,7 +15,7 @@ from crossfeed.model.plan import InputColumn
 from crossfeed.model.stored_view import StoredView
 from crossfeed.model.types import get_arrow_type, get_carried_type
 from crossfeed.serving.errors import SqlError, translate_query_errors
-from crossfeed.serving.execution.runner import PlanRunner
+from crossfeed.serving.execution.runner import DUCKDB_ROW_COST, PlanRunner
 from crossfeed.serving.maintained.repeats import RepeatedScan
 from crossfeed.serving.maintained.results import MaintainedScan
 from crossfeed.serving.planning.plan import (
@@ -43,6 +43,7 @@ from crossfeed.serving.scan_requests import Aggregate, Call, TopRows, Value
 from crossfeed.serving.sql.functions import FunctionClasses
 from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.store.stored_table import TableVersion
+from crossfeed.serving.work_classes import MAX_SHORT_ROW_COUNT, admit_work
 
 NOT_SUMMARIZED_STATE = "CF100"
 # For fewer rows, compiling an expression costs more than DuckDB needs to evaluate it.
@@ -287,10 +288,22 @@ class LocalQuery(PlanRunner):
         is_direct = request.kind == "rows" and not request.conditions and len(outputs) == len(request.values)
         if self._has_joins:
             self._streams[-1].estimated_row_count = scan.row_count * (_FILTER_FACTOR if scan.residuals else 1)
-        sql = request.format_select(self._register_table(self._streams[-1]), format_operand)
+        table_name = self._register_table(self._streams[-1], _admit_stream(request, scan))
+        sql = request.format_select(table_name, format_operand)
         if is_direct:
             self._direct_results[sql] = (self._streams[-1], outputs)
         return sql
+
+
+def _admit_stream(request: ScanRequest, scan: ViewScan) -> int:
+    """Wait until the kernel may read the stream, and return about how many rows DuckDB gets from it."""
+    is_unsorted_prefix = request.kind == "rows" and not request.order and scan.is_complete
+    limit = request.limit if is_unsorted_prefix and request.limit is not None else scan.max_row_count
+    if DUCKDB_ROW_COST * scan.max_row_count <= MAX_SHORT_ROW_COUNT:
+        return min(scan.max_row_count, limit)
+    row_count = min(scan.row_count, limit)
+    admit_work(scan.max_row_count * (row_count + 1) / (scan.row_count + 1))
+    return row_count
 
 
 def _restore_type(index: int, sql_type: str) -> Value:

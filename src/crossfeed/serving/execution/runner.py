@@ -1,6 +1,7 @@
 """Runs the steps of a query's plan."""
 
 import functools
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -40,12 +41,16 @@ from crossfeed.serving.sql import syntax
 from crossfeed.serving.sql.functions import FunctionClasses
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.words import MAX_WORD
+from crossfeed.serving.work_classes import admit_work
 
 MAX_KEY_COUNT = 10_000
 _MAX_CONSTANT_LENGTH = 2**20
 _MAX_TABLE_BYTES = 64 * 2**20
 _MAX_CACHED_LENGTH = 50_000
 _PART_BYTES = 2**20
+DUCKDB_ROW_COST = 16
+"""In rows that the kernel reads in the same time."""
+_DUCKDB_VALUE_BYTES = 16
 
 
 PlanBuilder = Callable[[Placement, frozenset[Decision]], QueryPlan]
@@ -112,6 +117,8 @@ class PlanRunner(ABC):
         self._finish: tuple[Finish, str] | None = None
         self._table_names: list[str] = []
         self._unregistered_tables: dict[str, Any] = {}
+        self._input_row_counts: list[int] = []
+        self._input_bytes = 0
 
     def plan_text(self, sql: str, placement: Placement, declined: frozenset[Decision]) -> QueryPlan:
         """With the valid query `sql`, which is in DuckDB's dialect, this is a `PlanBuilder`."""
@@ -165,10 +172,16 @@ class PlanRunner(ABC):
         return _read_window(rows, names, finish.window) if 0 < len(names) == len(finish.outputs) else None
 
     def register_tables(self) -> None:
+        """Also wait until DuckDB may process their rows, all of which it may sort or hash."""
         while self._unregistered_tables:
-            name, rows = self._unregistered_tables.popitem()
+            name, (rows, row_count) = self._unregistered_tables.popitem()
             self._table_names.append(name)
-            self._connection.register(name, _CountedSource(rows))
+            self._connection.register(name, source := _CountedSource(rows))
+            self._input_row_counts.append(row_count := source.rows() if row_count is None else row_count)
+            self._input_bytes += row_count * len(rows.schema) * _DUCKDB_VALUE_BYTES
+        counts = self._input_row_counts
+        row_count = math.prod(filter(None, counts)) if self._has_joins else sum(counts)
+        admit_work(DUCKDB_ROW_COST * row_count, self._input_bytes)
 
     def close(self) -> None:
         # An error may have aborted the transaction, and with it the tables.
@@ -220,9 +233,10 @@ class PlanRunner(ABC):
     def _get_next_table_name(self) -> str:
         return f"temp.scanned_rows_{len(self._table_names) + len(self._unregistered_tables)}"
 
-    def _register_table(self, rows: object) -> str:
+    def _register_table(self, rows: object, row_count: int | None = None) -> str:
+        """`row_count` is how many rows DuckDB will get from a stream, if its own estimate is too high."""
         name = self._get_next_table_name()
-        self._unregistered_tables[name.removeprefix("temp.")] = rows
+        self._unregistered_tables[name.removeprefix("temp.")] = (rows, row_count)
         return name
 
     def _drop_trailing_groups(self, scan_sql: str, groups: pa.Table) -> pa.Table:

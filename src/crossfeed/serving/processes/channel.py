@@ -69,11 +69,11 @@ class Channel:
         self._request_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[Any]] = {}
         self._tasks: dict[int, asyncio.Task[None]] = {}
-        self._is_closed = False
+        self.is_closed = False
 
     def send_frame(self, frame: bytes) -> None:
         """Thread-safe. It never blocks."""
-        if not self._is_closed:
+        if not self.is_closed:
             self._frames.append(frame)
             if asyncio._get_running_loop() is self._loop:
                 self._flush_frames()
@@ -96,7 +96,7 @@ class Channel:
         self._replies[request_id] = reply = self._loop.create_future()
         reply.add_done_callback(end_request)
         self.notify(_Request(request_id, message))
-        if self._is_closed:
+        if self.is_closed:
             self._fail_requests()
         return reply
 
@@ -122,7 +122,7 @@ class Channel:
                     return
                 self._receive_message(pickle.loads(data))
         finally:
-            self._is_closed = True
+            self.is_closed = True
             self._stream.transport.abort()
             self._fail_requests()
             for task in self._tasks.values():

@@ -5,26 +5,20 @@ Equal fragments go to one reader while that is about as idle as any, since it ha
 
 import asyncio
 import itertools
+import sys
 from collections.abc import Awaitable
-from dataclasses import dataclass
 from typing import Any
 
 from crossfeed.cluster.transport.messages import FragmentDone, RunFragment
-from crossfeed.serving.errors import SqlState
+from crossfeed.serving.errors import OverloadError
 from crossfeed.serving.processes import messages
 from crossfeed.serving.processes.channel import ChannelClosedError
 from crossfeed.serving.processes.pool import ReaderPool, ReaderProcess
-from crossfeed.serving.sharding.fragment_server import RowSender
+from crossfeed.serving.sharding.fragment_server import DECLINE_SECONDS, RowSender, build_overload_reply
 from crossfeed.serving.store.sharing import Update
 from crossfeed.serving.subscriptions.differences import FragmentInput
 
-_MAX_ATTEMPT_COUNT = 2  # The fragment may be what ends the readers.
-
-
-@dataclass
-class _Fragment:
-    send_rows: RowSender
-    has_sent_rows: bool = False
+_NO_READER_ERROR = OverloadError("no reader process is ready", sys.maxsize)
 
 
 class FragmentRouter:
@@ -33,27 +27,31 @@ class FragmentRouter:
     def __init__(self, pool: ReaderPool) -> None:
         self._pool = pool
         self._fragment_ids = itertools.count()
-        self._fragments: dict[int, _Fragment] = {}
+        self._row_senders: dict[int, RowSender] = {}
         pool.handle_message = self._forward_rows
 
     async def run_fragment(
         self, request: RunFragment, version: FragmentInput, send_rows: RowSender
     ) -> FragmentDone:
-        self._fragments[fragment_id := next(self._fragment_ids)] = fragment = _Fragment(send_rows)
+        """If the reader ends or is paused, the gateway discards the rows so far, and repeats the fragment."""
         try:
-            for _ in range(_MAX_ATTEMPT_COUNT):
+            async with asyncio.timeout(DECLINE_SECONDS if request.can_decline else None):
                 reader = await self._pool.acquire_reader(is_lasting=False, affinity=hash(request.plan))
-                try:
-                    return await self._send_fragment(reader, fragment_id, request, version)
-                except ChannelClosedError:
-                    if fragment.has_sent_rows or reader.was_killed:
-                        break
-                finally:
-                    reader.load -= 1
+        except TimeoutError:
+            return build_overload_reply(_NO_READER_ERROR)
+        self._row_senders[fragment_id := next(self._fragment_ids)] = send_rows
+        try:
+            reply = self._send_fragment(reader, fragment_id, request, version)
+            try:
+                await asyncio.wait([reply, reader.paused], return_when=asyncio.FIRST_COMPLETED)
+                return reply.result() if reply.done() else FragmentDone("interrupted")
+            finally:
+                reply.cancel()
+        except ChannelClosedError:
+            return FragmentDone("interrupted")
         finally:
-            del self._fragments[fragment_id]
-        message = "a query node's reader process has ended during this query"
-        return FragmentDone("failed", error=(SqlState.CANNOT_CONNECT_NOW, message, "its log shows the cause"))
+            reader.load -= 1
+            del self._row_senders[fragment_id]
 
     def _send_fragment(
         self, reader: ReaderProcess, fragment_id: int, request: RunFragment, version: FragmentInput
@@ -64,7 +62,5 @@ class FragmentRouter:
         return self._pool.publisher.send_value(reader.subscription, version, send_request)
 
     def _forward_rows(self, reader: ReaderProcess, message: messages.SendRows) -> Awaitable[Any] | None:
-        if (fragment := self._fragments.get(message.fragment_id)) is None:
-            return None  # It has been canceled.
-        fragment.has_sent_rows = True
-        return fragment.send_rows(message.rows)
+        send_rows = self._row_senders.get(message.fragment_id)
+        return send_rows(message.rows) if send_rows else None  # The fragment may have been canceled.

@@ -13,9 +13,12 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
+import psutil
+
 from crossfeed.cluster.runtime.node import wait_for_event
 from crossfeed.model.concurrency import count_cores
 from crossfeed.model.errors import TransientError
+from crossfeed.serving.memory_budget import measure_private_memory
 from crossfeed.serving.node_state import NodeField, NodeState, ReaderField
 from crossfeed.serving.processes import messages
 from crossfeed.serving.processes.channel import Channel, Failure, encode_message
@@ -23,12 +26,11 @@ from crossfeed.serving.processes.fork_server import ForkServer
 from crossfeed.serving.shared_memory import get_shared_heap
 from crossfeed.serving.store.instance import read_default_memory_limit, read_memory_limit
 from crossfeed.serving.store.sharing import SHORT_CALLS, Publisher, Subscription, Update
-from crossfeed.serving.watchdog import measure_private_memory
 
 _CHECK_INTERVAL = 0.25
 _MAX_SILENT_CHECK_COUNT = 240
 """A silent reader keeps all versions since its last report. Unlike seconds, checks stop in a pause."""
-_UNRESPONSIVE_CHECK_COUNT = 4
+_UNRESPONSIVE_CHECK_COUNT, _PAUSED_CHECK_COUNT = 4, 8
 _MAX_IDLE_SECONDS = 300.0
 _MAX_LOAD_BEFORE_WAITING = 2
 """Work waits for a reader that is starting only if each ready one has this much."""
@@ -47,6 +49,7 @@ class ReaderProcess:
         client_sink: Takes the sockets of clients.
         has_started: Is set once it is ready, or has ended.
         problem: Why it cannot answer queries.
+        paused: Is done while it is silent and uses no CPU. With CPU use, a long call holds the GIL.
     """
 
     def __init__(
@@ -59,6 +62,8 @@ class ReaderProcess:
         self.has_started = asyncio.Event()
         self.has_ended = self.was_killed = False
         self.problem: str | None = None
+        self.paused: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._cpu_seconds, self._idle_check_count = 0.0, 0
         connection, channel_end = socket.socketpair()
         self.client_sink, client_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with channel_end, client_end:
@@ -68,7 +73,22 @@ class ReaderProcess:
 
     @property
     def is_responsive(self) -> bool:
-        return self.silent_check_count < _UNRESPONSIVE_CHECK_COUNT and not self.was_killed
+        has_ended = self.was_killed or self.channel.is_closed
+        return self.silent_check_count < _UNRESPONSIVE_CHECK_COUNT and not has_ended
+
+    def check_heartbeat(self, heartbeat_at: float) -> None:
+        """Call it every `_CHECK_INTERVAL`."""
+        self.silent_check_count = (self.silent_check_count + 1) * int(heartbeat_at == self.heartbeat_at)
+        self.heartbeat_at, previous_seconds = heartbeat_at, self._cpu_seconds
+        if self.silent_check_count:
+            with suppress(psutil.Error, OSError):
+                self._cpu_seconds = sum(psutil.Process(self.process_id).cpu_times()[:2])
+        is_idle = self.silent_check_count and self._cpu_seconds == previous_seconds
+        self._idle_check_count = self._idle_check_count + 1 if is_idle else 0
+        if self._idle_check_count == _PAUSED_CHECK_COUNT:
+            self.paused.set_result(None)
+        elif self.paused.done() and not is_idle:
+            self.paused = asyncio.get_running_loop().create_future()
 
 
 class ReaderPool:
@@ -211,7 +231,7 @@ class ReaderPool:
         reader.client_sink.close()
         self.publisher.remove_reader(reader.subscription)
         del self._readers[reader.index]
-        self.state.readers[reader.index] = 0
+        self.state.clear_reader(reader.index)
         self.handle_exit(reader)
 
     def _fail_node(self, error: BaseException) -> None:
@@ -239,11 +259,7 @@ class ReaderPool:
         for reader in self._readers.values():
             if not reader.has_started.is_set() or reader.was_killed:
                 continue
-            heartbeat_at = self.state.readers[reader.index, ReaderField.HEARTBEAT_AT]
-            reader.silent_check_count = (reader.silent_check_count + 1) * int(
-                heartbeat_at == reader.heartbeat_at
-            )
-            reader.heartbeat_at = heartbeat_at
+            reader.check_heartbeat(self.state.readers[reader.index, ReaderField.HEARTBEAT_AT])
             with suppress(OSError):
                 if self._is_surplus(reader):
                     _kill_reader(reader)

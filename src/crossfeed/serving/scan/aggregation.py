@@ -1,8 +1,9 @@
 """Computes a scan's aggregates from the states of its groups."""
 
 import functools
+import math
 from collections.abc import Callable, Sequence
-from contextlib import nullcontext
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
@@ -16,6 +17,7 @@ from crossfeed.serving.scan.group_states import GroupStates
 from crossfeed.serving.scan.kernel import Opcode
 from crossfeed.serving.scan.key_ranges import compute_in_ranges
 from crossfeed.serving.scan.operands import (
+    MemoryLimitError,
     Operand,
     UnsupportedError,
     combine_operands,
@@ -25,7 +27,7 @@ from crossfeed.serving.scan.operands import (
     split_combined,
 )
 from crossfeed.serving.scan.plan import ScanPlan
-from crossfeed.serving.scan.quantiles import Quantiles
+from crossfeed.serving.scan.quantiles import Quantiles, estimate_quantile_bytes
 from crossfeed.serving.scan.rows import estimate_row_count
 from crossfeed.serving.scan.sorted_values import (
     count_distinct_words,
@@ -34,8 +36,8 @@ from crossfeed.serving.scan.sorted_values import (
 )
 from crossfeed.serving.scan_requests import Aggregate, Value
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, encode_words
+from crossfeed.serving.work_classes import MAX_UNRESERVED_BYTES, admit_work
 
-_LARGE_STATE_COUNT = 2**23
 _LIMB_BITS = 31
 _MAX_BITMAP_BITS_PER_ROW = 64  # With more, sorting is faster.
 _SMALL_BIT_COUNT = 2**25
@@ -68,21 +70,36 @@ def compute_groups(
         arrays = [*split_combined(states.numbers, operands), *(read_result() for read_result in readers)]
         return filter_groups(pa.table(arrays, [get_data_name(index) for index in range(len(arrays))]))
 
-    def count_kept_values(aggregate: Aggregate) -> int:
-        """A bitmap counts by its bytes. A small one is replaced by sorting only for few rows."""
-        if aggregate.function != "count_distinct" or not aggregate.argument:
-            return plan.max_row_count
-        return (group.maximum + 1) * plan.compiler.compile_value(aggregate.argument).domain_size // 8
-
-    group = combine_operands(key_operands)
     value_keepers = [item for item in aggregates if item.function not in ("count", "sum", "min", "max")]
-    keeps_values = bool(value_keepers)
-    state_count = min(group.maximum, plan.max_group_count) + sum(map(count_kept_values, value_keepers))
-    state_count, state_bytes = min(state_count, plan.max_row_count), 8 * (2 + len(aggregates))
-    with (
-        plan.reserve_memory(state_count * state_bytes) if state_count > _LARGE_STATE_COUNT else nullcontext()
-    ):
-        return compute_in_ranges(plan, key_operands, state_bytes, keeps_values, compute_part)
+    state_bytes = 8 * (2 + len(aggregates))
+    byte_count = _estimate_memory(plan, combine_operands(key_operands), state_bytes, value_keepers)
+    arguments = (key_operands, state_bytes, bool(value_keepers), compute_part)
+    if (max_bytes := admit_work(plan.max_row_count, byte_count, can_split=True)) < math.inf:
+        with suppress(MemoryLimitError):  # The result, or one group, needs more.
+            return compute_in_ranges(plan.limit_state_bytes(int(max_bytes)), *arguments)
+        admit_work(plan.max_row_count, byte_count)
+    return compute_in_ranges(plan, *arguments)
+
+
+def _estimate_memory(
+    plan: ScanPlan, group: Operand, state_bytes: int, value_keepers: Sequence[Aggregate]
+) -> int:
+    """Return the bytes of the groups' states, and of the values that `value_keepers` keep."""
+
+    def estimate_value_bytes(aggregate: Aggregate, row_count: int) -> int:
+        sorted_bytes = 8 * row_count
+        if aggregate.function == "count_distinct" and aggregate.argument:
+            bit_count = (group.maximum + 1) * plan.compiler.compile_value(aggregate.argument).domain_size
+            return min(bit_count // 8, sorted_bytes)
+        is_quantile = aggregate.function.startswith("quantile")
+        return estimate_quantile_bytes(group.maximum + 1, row_count) if is_quantile else sorted_bytes
+
+    def estimate_bytes(row_count: int) -> int:
+        value_bytes = sum(estimate_value_bytes(item, row_count) for item in value_keepers)
+        return min(group.maximum, plan.max_group_count, row_count) * state_bytes + value_bytes
+
+    byte_count = estimate_bytes(plan.max_row_count)
+    return estimate_bytes(estimate_row_count(plan)) if byte_count > MAX_UNRESERVED_BYTES else byte_count
 
 
 def _add_aggregates(states: GroupStates, aggregates: Sequence[Aggregate]) -> list[ResultReader]:

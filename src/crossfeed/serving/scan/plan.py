@@ -10,10 +10,9 @@ import itertools
 import math
 import os
 import threading
-import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -21,8 +20,7 @@ import duckdb
 import numpy as np
 
 from crossfeed.columnar.arrays import Mask
-from crossfeed.serving.admission import POLL_INTERVAL_SECONDS
-from crossfeed.serving.node_state import NodeState
+from crossfeed.serving.node_state import NodeState, WorkClass
 from crossfeed.serving.scan.compiler import Compiler, get_fact_index
 from crossfeed.serving.scan.evaluation import EvaluationContext, Evaluator
 from crossfeed.serving.scan.kernel import Opcode
@@ -42,6 +40,7 @@ from crossfeed.serving.scan_requests import Call, Value
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, WordChunk
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.words import MAX_WORD
+from crossfeed.serving.work_classes import admit_work, get_work_class
 
 TaskT = TypeVar("TaskT")
 ResultT = TypeVar("ResultT")
@@ -52,8 +51,7 @@ _MAX_CACHED_TABLE_LENGTH = 2**15
 class ScanContext:
     """What all scans of a node share.
 
-    `max_state_bytes` limits the groups or sorted values of one, and `large_scan_count` scans may approach it.
-    Fewer do if the processes that share `node_state` would otherwise pass `max_node_bytes`.
+    `max_state_bytes` limits the groups or sorted values of one.
     """
 
     def __init__(
@@ -62,21 +60,23 @@ class ScanContext:
         thread_count: int,
         niceness: int,
         max_state_bytes: int,
-        large_scan_count: int = 1,
         node_state: NodeState | None = None,
-        max_node_bytes: float = math.inf,
     ) -> None:
         self.evaluation = EvaluationContext(open_cursor)
         self.thread_count = thread_count
         self.executor = ThreadPoolExecutor(thread_count, "scan", os.nice, (niceness,))
         self.max_state_bytes = max_state_bytes
-        self.large_scan_slots = threading.Semaphore(large_scan_count)
         self.node_state = node_state or NodeState()
-        self.max_node_bytes = max_node_bytes
 
     def choose_thread_count(self) -> int:
-        """Each reader has a pool, so without this share, a busy node would run hundreds of threads."""
-        return max(2 * self.thread_count // max(self.node_state.count_running_queries() + 1, 2), 1)
+        """Each reader has a pool, so without this share, a busy node would run hundreds of threads.
+
+        A large scan outlasts the others that run now, so it shares the threads only with large ones.
+        """
+        count_queries = self.node_state.count_working_queries
+        if get_work_class() == WorkClass.LARGE:
+            return math.ceil(self.thread_count / max(count_queries(WorkClass.LARGE), 1))
+        return max(2 * self.thread_count // max(count_queries() + 1, 2), 1)
 
 
 @dataclass
@@ -235,23 +235,12 @@ class ScanPlan:
             results.append(zones[item.selection.blocks].clip(operand.minimum, operand.maximum))
         return results
 
-    @contextmanager
-    def reserve_memory(self, estimated_bytes: float = math.inf) -> Iterator[None]:
-        """Wait until the scan may use that, or `max_state_bytes`. Long queries hold no admission slot."""
-
-        def wait_for_memory() -> None:
-            time.sleep(POLL_INTERVAL_SECONDS)
-            self.check_canceled()
-
-        context = self.context
-        byte_count = int(min(estimated_bytes, context.max_state_bytes))
-        while not context.large_scan_slots.acquire(timeout=POLL_INTERVAL_SECONDS):
-            self.check_canceled()
-        try:
-            with context.node_state.reserve_bytes(byte_count, context.max_node_bytes, wait_for_memory):
-                yield
-        finally:
-            context.large_scan_slots.release()
+    def limit_state_bytes(self, max_bytes: int) -> "ScanPlan":
+        """Return a copy whose groups or sorted values are computed in parts of `max_bytes`."""
+        plan = copy.copy(self)
+        plan.context = copy.copy(self.context)
+        plan.context.max_state_bytes = max_bytes
+        return plan
 
     def watch_tasks(self, tasks: Iterable[TaskT]) -> Iterator[TaskT]:
         for task in tasks:
@@ -262,6 +251,7 @@ class ScanPlan:
         self, tasks: Sequence[TaskT], run_tasks: Callable[[Iterator[TaskT]], ResultT], max_thread_count: int
     ) -> list[ResultT]:
         """Call `run_tasks` in this thread, and in those of the pool that become free before the tasks end."""
+        admit_work(self.max_row_count)
         remaining, has_failed = iter(tasks), threading.Event()
 
         def run_share() -> ResultT:

@@ -28,6 +28,21 @@ _SAMPLED_BLOCK_COUNT = 16
 _OUTLIER_SHARE = 0.02
 
 
+def estimate_quantile_bytes(group_count: int, row_count: int) -> int:
+    """With a histogram, only the words of about two bins of each group are sorted."""
+    bin_count = _choose_bin_count(group_count, row_count)
+    return 8 * (group_count * bin_count + 2 * row_count // bin_count) if bin_count else 8 * row_count
+
+
+def _choose_bin_count(group_count: int, row_count: int) -> int:
+    """Return 0 if a histogram saves no work."""
+    max_cell_count = min(row_count // _MIN_ROWS_PER_CELL, _MAX_CELL_COUNT)
+    bin_count = min(
+        max(_CACHED_CELL_COUNT // group_count, _PREFERRED_BIN_COUNT), max_cell_count // group_count
+    )
+    return bin_count if row_count >= _MIN_HISTOGRAM_ROW_COUNT and bin_count >= _MIN_BIN_COUNT else 0
+
+
 class Quantiles:
     """Those of `operand`, which has no dictionary."""
 
@@ -63,11 +78,7 @@ class Quantiles:
     def _choose_bins(self) -> Operand | None:
         """Return a monotonic function of the operand that has few values, if it saves work."""
         plan, group_count = self._states.plan, self._states.group.maximum + 1
-        max_cell_count = min(plan.max_row_count // _MIN_ROWS_PER_CELL, _MAX_CELL_COUNT)
-        bin_count = min(
-            max(_CACHED_CELL_COUNT // group_count, _PREFERRED_BIN_COUNT), max_cell_count // group_count
-        )
-        if plan.max_row_count < _MIN_HISTOGRAM_ROW_COUNT or bin_count < _MIN_BIN_COUNT:
+        if not (bin_count := _choose_bin_count(group_count, plan.max_row_count)):
             return None
         [sample] = plan.sample_blocks(_SAMPLED_BLOCK_COUNT)[0].collect_words([self._operand])
         sample, low, high = np.sort(sample[sample != NULL_WORD]), self._operand.minimum, self._operand.maximum

@@ -57,6 +57,7 @@ from crossfeed.serving.store.instance import create_spill_directory
 from crossfeed.serving.store.view_state import ViewStates
 from crossfeed.serving.subscriptions.differences import get_subtracted_id
 from crossfeed.serving.wire.pg_types import ResultColumn
+from crossfeed.serving.work_classes import admit_work
 
 _DATA_EXCEPTION_CLASS = "22"
 _MIN_RANKED_ROW_COUNT = 2000
@@ -161,6 +162,7 @@ class ShardedQuery(PlanRunner):
             if prepared := self._prepare_scan(request):
                 spool = self._gather_rows(request.view_name, prepared[0], request.kind)
                 if self._fits_in_memory(spool):
+                    _admit_merge(spool)
                     return _restore_columns(spool.read_table(), prepared[1])
         return None
 
@@ -233,8 +235,10 @@ class ShardedQuery(PlanRunner):
     def _merge_rows(self, request: ScanRequest, types: list[str], spool: Spool) -> pa.Table | None:
         """Return the rows that the query needs, or None to leave them in `spool`. Raises UnsupportedError."""
         if any(map(request.has_summary, request.aggregates)):
+            _admit_merge(spool)
             rows = merge_summaries(request, types, spool, self._context.database.query_limits.memory_bytes)
         elif request.top and self._fits_in_memory(spool):
+            _admit_merge(spool)
             rows = spool.read_table()
         else:
             return spool.small_table
@@ -292,6 +296,7 @@ class ShardedQuery(PlanRunner):
             returns_summaries=kind == "summarized groups",
             row_filter=get_row_filter(self._views[view_name]),
             subtracted_id=get_subtracted_id(self._views[view_name]),
+            is_continuation=any(item.locations for item in self._spools),
         )
         self._slot.close()
         gathering = query_nodes.gather_rows(request, spool, kind == "groups", fragment.affinity)
@@ -303,6 +308,10 @@ class ShardedQuery(PlanRunner):
             raise
         self._acquire_slot(is_continuation=True)
         return spool
+
+
+def _admit_merge(spool: Spool) -> None:
+    admit_work(0, MERGE_MEMORY_FACTOR * spool.byte_count)
 
 
 def _restore_types(types: Sequence[str]) -> list[Value]:

@@ -3,10 +3,11 @@
 import asyncio
 import hashlib
 import itertools
+import math
 import random
 import time
 from collections import Counter
-from collections.abc import Collection, Hashable, Sequence
+from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -38,6 +39,10 @@ _RETRY_DELAY = 0.05
 _MAX_EXCESS_RUNNING_COUNT = 6
 _MAX_DISCONNECTION_COUNT = 2
 """Of one shard's nodes while they run one fragment, which may be what ends them."""
+_MAX_INTERRUPTION_COUNT = 4
+"""The same, of their readers."""
+_OVERLOAD_SECONDS = 0.25
+"""For so long after a node has declined a fragment, it is expected to decline the next."""
 UNAVAILABLE_TIMEOUT = 10.0
 """How long a query waits for a shard to have a node that can answer."""
 
@@ -48,9 +53,13 @@ class SnapshotLostError(SqlError):
 
 @dataclass(eq=False)
 class _Node:
+    """`waiter_count` is the length of the queue that refused a fragment at `overloaded_at`."""
+
     entry: QueryNodeEntry
     connection: Connection | None = None
     running_count: int = 0
+    waiter_count: int = 0
+    overloaded_at: float = -math.inf
     renewed_at: float = field(default_factory=time.monotonic)
 
     @property
@@ -73,6 +82,58 @@ def order_replicas(nodes: Sequence[_Node], affinity: int | None) -> list[_Node]:
             hashlib.blake2b(f"{affinity} {node.entry.address}".encode()).digest(),
         ),
     )
+
+
+def _list_attempts(
+    nodes: Sequence[_Node], replies: Mapping[_Node, FragmentDone], is_pinned: bool
+) -> Iterator[tuple[_Node, bool]]:
+    """Yield each node to try, and whether it may decline. The caller adds each reply to `replies`.
+
+    First, any node that can start the fragment at once gets it. Then it queues on the node with the shortest
+    queue. If that refuses it, the others get one more chance to start it. A fragment that `is_pinned` queues
+    on the first node that is available.
+    """
+
+    def is_overloaded(node: _Node) -> bool:
+        return node not in replies or replies[node].outcome == "overloaded"
+
+    if len(nodes) > 1 and not is_pinned:
+        yield from (
+            (node, True) for node in nodes if time.monotonic() > node.overloaded_at + _OVERLOAD_SECONDS
+        )
+        nodes = sorted(filter(is_overloaded, nodes), key=lambda node: (node.waiter_count, node.running_count))
+    has_queued = False
+    for node in nodes:
+        yield node, has_queued
+        has_queued = has_queued or is_overloaded(node)
+
+
+@dataclass
+class _Gathering:
+    """What the shards have replied to one fragment. `refusals` has the errors of the overloaded ones."""
+
+    spool: Spool
+    affinity: int | None
+    results: dict[QueryShard, list[ChunkLocation]] = field(default_factory=dict)
+    lost_shards: set[QueryShard] = field(default_factory=set)
+    refusals: list[tuple[str, str, str | None]] = field(default_factory=list)
+    disconnection_counts: Counter[QueryShard] = field(default_factory=Counter)
+    interruption_counts: Counter[QueryShard] = field(default_factory=Counter)
+
+    def count_failure(self, shard: QueryShard, has_disconnected: bool, reply: FragmentDone) -> None:
+        """Raise if the fragment has been repeated too often."""
+        self.disconnection_counts[shard] += has_disconnected
+        self.interruption_counts[shard] += reply.outcome == "interrupted"
+        for counts, max_count, subject in (
+            (self.disconnection_counts, _MAX_DISCONNECTION_COUNT, "query nodes"),
+            (self.interruption_counts, _MAX_INTERRUPTION_COUNT, "reader processes"),
+        ):
+            if counts[shard] >= max_count:
+                raise SqlError(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    f"{max_count} {subject} of {shard} were lost during this query",
+                    "the query nodes' logs show whether it has ended them",
+                )
 
 
 @dataclass
@@ -157,12 +218,17 @@ class QueryNodeClient:
 
         While the shard count is being changed, all the shards of either count will do, unless
         `needs_one_shard`.
+
+        The query is refused only if all shards refuse it. Once one has answered, the others must. Otherwise
+        overloaded shards would each admit other queries, and nearly all of their work would be discarded.
         """
-        results: dict[QueryShard, list[ChunkLocation]] = {}
-        deadline, disconnection_counts = None, Counter[QueryShard]()
+        gathering, deadline = _Gathering(spool, affinity), None
+        results, lost_shards = gathering.results, gathering.lost_shards
         while True:
             missing_shards: list[QueryShard] = []
-            lost_shards: set[QueryShard] = set()
+            lost_shards.clear()
+            gathering.refusals.clear()
+            repeat_count = gathering.interruption_counts.total()
             for shard_count in dict.fromkeys(shard.shard_count for shard in self._replicas):
                 if needs_one_shard and shard_count > 1:
                     continue
@@ -174,8 +240,7 @@ class QueryNodeClient:
                 try:
                     async with asyncio.TaskGroup() as tasks:
                         for shard in pending:
-                            arguments = (affinity, spool, results, lost_shards, disconnection_counts)
-                            tasks.create_task(self._run_on_shard(replace(request, shard=shard), *arguments))
+                            tasks.create_task(self._run_on_shard(replace(request, shard=shard), gathering))
                 except ExceptionGroup as errors:
                     raise errors.exceptions[0] from None
                 if all(shard in results for shard in shards):
@@ -192,7 +257,12 @@ class QueryNodeClient:
                 raise SnapshotLostError(
                     SqlState.SERIALIZATION_FAILURE, "the shard count has changed", "start a new transaction"
                 )
-            deadline = deadline or time.monotonic() + UNAVAILABLE_TIMEOUT
+            if gathering.refusals and not results:
+                raise SqlError(*gathering.refusals[0])
+            if results and not request.is_continuation:
+                request, deadline = replace(request, is_continuation=True), None
+            if deadline is None or gathering.interruption_counts.total() > repeat_count:
+                deadline = time.monotonic() + UNAVAILABLE_TIMEOUT
             if time.monotonic() > deadline:
                 subject = f"{missing_shards[0]} of " if missing_shards else ""
                 raise SqlError(
@@ -205,40 +275,32 @@ class QueryNodeClient:
     def _list_connected(self, shard: QueryShard) -> list[_Node]:
         return [node for node in self._replicas.get(shard, ()) if node.is_connected]
 
-    async def _run_on_shard(
-        self,
-        request: RunFragment,
-        affinity: int | None,
-        spool: Spool,
-        results: dict[QueryShard, list[ChunkLocation]],
-        lost_shards: set[QueryShard],
-        disconnection_counts: Counter[QueryShard],
-    ) -> None:
-        """Try each replica once, and add the outcome to `results` or `lost_shards`."""
-        outcomes = set()
-        nodes = order_replicas(self._list_connected(request.shard), affinity)
+    async def _run_on_shard(self, request: RunFragment, gathering: _Gathering) -> None:
+        """Try the replicas until one answers, and add the outcome to `gathering`."""
+        shard, replies = request.shard, dict[_Node, FragmentDone]()
+        nodes = order_replicas(self._list_connected(shard), gathering.affinity)
         if request.subtracted_id:  # Both sides of a delta must come from one replica.
             nodes = sorted(nodes, key=lambda node: hash((node.entry, request.view_name)))
-        for node in nodes:
-            attempt, was_connected = _Attempt(spool), node.is_connected
-            outcome = await self._run_on_node(node, request, attempt)
-            if outcome == "complete":
-                results[request.shard] = attempt.locations
+        refusal = None
+        for node, can_decline in _list_attempts(nodes, replies, is_pinned=bool(request.subtracted_id)):
+            attempt, was_connected = _Attempt(gathering.spool), node.is_connected
+            reply = await self._run_on_node(node, replace(request, can_decline=can_decline), attempt)
+            if reply.outcome == "complete":
+                gathering.results[shard] = attempt.locations
                 return
-            disconnection_counts[request.shard] += was_connected and not node.is_connected
-            if disconnection_counts[request.shard] >= _MAX_DISCONNECTION_COUNT:
-                raise SqlError(
-                    SqlState.CANNOT_CONNECT_NOW,
-                    f"{_MAX_DISCONNECTION_COUNT} query nodes of {request.shard} were lost during this query",
-                    "the query nodes' logs show whether it has ended them",
-                )
-            outcomes.add(outcome)
-            spool.budget.add_bytes(-attempt.byte_count)
-        if outcomes == {"lost"}:
-            lost_shards.add(request.shard)
+            replies[node] = reply
+            gathering.spool.budget.add_bytes(-attempt.byte_count)
+            gathering.count_failure(shard, was_connected and not node.is_connected, reply)
+            if reply.outcome == "overloaded":
+                node.waiter_count, node.overloaded_at = reply.waiter_count, time.monotonic()
+                refusal = refusal if can_decline else reply.error
+        if refusal:
+            gathering.refusals.append(refusal)
+        elif {reply.outcome for reply in replies.values()} == {"lost"}:
+            gathering.lost_shards.add(shard)
 
-    async def _run_on_node(self, node: _Node, request: RunFragment, attempt: _Attempt) -> str:
-        """Return `FragmentDone.outcome`, or raise the query's own error."""
+    async def _run_on_node(self, node: _Node, request: RunFragment, attempt: _Attempt) -> FragmentDone:
+        """Raises the query's own error."""
         attempt_id, connection = next(self._attempt_ids), node.connection
         assert connection is not None
         self._attempts[attempt_id] = attempt
@@ -257,12 +319,12 @@ class QueryNodeClient:
         add_layout(request.shard, reply.layout_id)
         if attempt.error:
             raise attempt.error
-        if reply.error:
+        if reply.error and reply.outcome == "failed":
             state, message, hint = reply.error
             raise SqlError(state, message, hint)
         if reply.last_rows:
             attempt.add_rows(reply.last_rows)
-        return reply.outcome
+        return reply
 
     async def _receive_rows(self, connection: Connection, message: Message, payload: bytes) -> None:
         assert isinstance(message, FragmentRows)

@@ -1,6 +1,7 @@
 """Runs gateways' fragments on a query node, under the same lock-down and limits as a gateway's queries."""
 
 import asyncio
+import math
 import os
 import re
 from collections.abc import Callable, Coroutine
@@ -15,6 +16,7 @@ from crossfeed.model.deltas import get_data_name
 from crossfeed.serving.administration.row_filters import filter_version
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import (
+    OverloadError,
     SqlError,
     SqlState,
     limit_nesting,
@@ -39,6 +41,8 @@ from crossfeed.serving.wire.chunks import VECTOR_ROW_COUNT, read_chunk
 
 # Each waiting fragment has a thread, so that the admission queue decides their order.
 _MAX_THREAD_COUNT = 1024
+DECLINE_SECONDS = 0.25
+"""How long a fragment that `can_decline` waits for its turn."""
 _CHECKED_SHAPE_BYTES, _PLAN_CACHE_BYTES = 16 * 2**20, 32 * 2**20
 _STRING = r"'(?:[^']++|''|(?!))*+'"
 _QUOTED_TEXT = re.compile(rf'{_STRING}|"[^"]*+"')
@@ -94,8 +98,9 @@ class FragmentServer:
     ) -> FragmentDone:
         try:
             versions = {request.view_name: version}
+            max_wait_seconds = DECLINE_SECONDS if request.can_decline else math.inf
             with (
-                self._database.query_queue.hold_slot(cancellation),
+                self._database.query_queue.hold_slot(cancellation, request.is_continuation, max_wait_seconds),
                 translate_query_errors(),
                 self._cursors.borrow_cursor(request.time_zone) as cursor,
                 cancellation.allow_interrupt(cursor.interrupt),
@@ -114,6 +119,8 @@ class FragmentServer:
                 return FragmentDone("complete", self._send_rows(send_rows, request, relation, cancellation))
         except StepDeclinedError as error:
             return FragmentDone("failed", error=(DECLINED_STATE, str(error.step_index), None))
+        except OverloadError as error:
+            return build_overload_reply(error)
         except SqlError as error:
             release_tracebacks(error)
             if error.state == SqlState.CANNOT_CONNECT_NOW:  # A replica may be able to answer.
@@ -150,6 +157,11 @@ class FragmentServer:
                 if is_last:
                     return rows
                 cancellation.wait_for_coroutine(send_rows(rows), self._loop)
+
+
+def build_overload_reply(error: OverloadError) -> FragmentDone:
+    fields = (str(error.state), error.message, error.hint)
+    return FragmentDone("overloaded", error=fields, waiter_count=error.waiter_count)
 
 
 def _remove_literals(sql: str) -> str:

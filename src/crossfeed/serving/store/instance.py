@@ -41,6 +41,7 @@ class QueryLimits:
     Attributes:
         slot_count: How many queries of views run at once.
         large_query_count: How many of them are expected to use `memory_bytes`.
+        large_slot_count: How many that need much memory run at once, if the node has it.
         memory_bytes: The memory beyond which one query's sorts and hash tables spill to disk.
         unspillable_bytes: The total for state that cannot spill, such as that of `list` and `median`.
         total_bytes: `memory_limit`.
@@ -49,6 +50,7 @@ class QueryLimits:
 
     slot_count: int
     large_query_count: int
+    large_slot_count: int
     memory_bytes: int
     unspillable_bytes: int
     thread_count: int
@@ -119,6 +121,7 @@ def get_query_limits(
     return QueryLimits(
         slot_count,
         large_count,
+        config.max_concurrent_queries or max(2, thread_count),
         memory_bytes // 4 // large_count,
         memory_bytes // 4,
         thread_count,
