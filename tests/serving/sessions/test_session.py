@@ -38,9 +38,11 @@ def no_long_query_slots(monkeypatch):
 
 
 def is_queue_full(connection):
-    """The query is volatile, so that the result cache cannot answer it."""
+    """The query is volatile, so that the result cache cannot answer it. It queues with `ENDLESS_SQL`."""
     try:
-        connection.execute("SET LOCAL statement_timeout = 300; SELECT max(random()) FROM freight")
+        connection.execute(
+            "SET LOCAL statement_timeout = 300; SELECT max(random()) FROM freight a, freight b"
+        )
     except errors.QueryCanceled:
         return True
     return False
@@ -224,8 +226,9 @@ def test_disconnected_client_frees_its_slot(tmp_path, no_long_query_slots):
         busy = gateway.connect()
         busy.pgconn.send_query(ENDLESS_SQL.encode())
         wait_until(lambda: is_queue_full(other))
-        busy.close()
         assert fetch_count(other) == 1000
+        busy.close()
+        assert other.execute("SELECT count(*) FROM freight a, freight b").fetchone() == (10**6,)
 
 
 def test_client_that_stops_reading_holds_no_slot_and_does_not_block_shutdown(tmp_path):
