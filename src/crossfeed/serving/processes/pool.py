@@ -62,7 +62,7 @@ class ReaderProcess:
         self.has_started = asyncio.Event()
         self.has_ended = self.was_killed = False
         self.problem: str | None = None
-        self.paused: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self.paused: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
         self._cpu_seconds, self._idle_check_count = 0.0, 0
         connection, channel_end = socket.socketpair()
         self.client_sink, client_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
