@@ -1,5 +1,6 @@
 import asyncio
 import functools
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -30,7 +31,7 @@ from crossfeed.storage.manifest import ManifestRef
 
 
 async def run_on_workers(
-    busy_times, store_wait_seconds=0.0, has_standby=lambda range_index: True, is_fallback=False
+    busy_times, store_wait_seconds=0.0, has_standby=lambda range_index: True, is_fallback=False, cpu_share=0.0
 ):
     """Run a step on workers that finish only after they have twice been asked for their `busy_times`."""
     queries = []
@@ -38,7 +39,8 @@ async def run_on_workers(
     async def handle_message(connection, message, payload):
         if isinstance(message, QueryReplica):
             queries.append(message)
-            return ReplicaActivity(busy_times[message.replica_id.range_index], store_wait_seconds)
+            busy_seconds = busy_times[message.replica_id.range_index]
+            return ReplicaActivity(busy_seconds, store_wait_seconds, cpu_share * busy_seconds)
         while len(queries) < 2 * len(busy_times):
             await asyncio.sleep(0.01)
         return StepDone((), message.replica_id.range_index)
@@ -66,6 +68,27 @@ def test_fallback_worker_has_a_longer_timeout(monkeypatch):
 def test_worker_that_is_much_slower_than_the_others_is_named(busy_times):
     with pytest.raises(SlowWorkerError, match="worker:1 has spent 9 s"):
         asyncio.run(run_on_workers(busy_times))
+
+
+def test_worker_that_computes_for_much_longer_than_the_others_finishes_its_step():
+    assert asyncio.run(run_on_workers([0.1, 60.0, 0.2], cpu_share=0.9)) == [0, 1, 2]
+
+
+def test_step_that_progresses_stays_on_a_demoted_worker():
+    async def handle_request(message, reply_type):
+        if isinstance(message, QueryReplica):
+            samples.append(seconds := time.monotonic() - started_at)
+            return ReplicaActivity(seconds, cpu_seconds=0.6 * seconds)
+        while len(samples) < 3:
+            await asyncio.sleep(0.01)
+        return StepDone((), 1)
+
+    worker, head = Worker(SimpleNamespace(request=handle_request), Address("worker", 0)), ManifestRef()
+    request = RunStep(ReplicaId(1, 1, 0), Attempt(1, 1), 0, head, head, {}, Step(1, False, True), [])
+    membership, samples, started_at = Membership(1, 1, 0.0), [], time.monotonic()
+    membership.demote_worker(worker.address)
+    step = run_step([worker], [request], 600, lambda _: True, StragglerDetector(membership))
+    assert asyncio.run(step) == [StepDone((), 1)]
 
 
 def test_only_the_standby_of_the_slow_range_matters():

@@ -22,7 +22,8 @@ from typing import TypeVar
 from crossfeed.cluster.coordinator.nodes.failed_links import FailedLinks
 from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.coordinator.nodes.worker_pool import Worker
-from crossfeed.cluster.runtime.health import MIN_SLOW_DELAY, is_much_slower
+from crossfeed.cluster.coordinator.steps.retry_policy import is_demotion_useful
+from crossfeed.cluster.runtime.health import MIN_SLOW_DELAY
 from crossfeed.cluster.transport.messages import (
     NodeProbed,
     ProbeNode,
@@ -72,8 +73,8 @@ async def _probe_workers(workers: Collection[Worker]) -> dict[Worker, float]:
     return delays
 
 
-def _select_slower(delays: Mapping[Worker, float], reference: Worker) -> list[Worker]:
-    return [worker for worker, delay in delays.items() if is_much_slower(delay, delays[reference])]
+def _select_slower(delays: Mapping[Worker, float], reference: Worker) -> dict[Worker, float]:
+    return {worker: delay for worker, delay in delays.items() if is_demotion_useful(delay, delays[reference])}
 
 
 class StragglerDetector:
@@ -82,10 +83,15 @@ class StragglerDetector:
         self._late_replicas: dict[Worker, ReplicaId] = {}
         self._has_late_step = asyncio.Event()
         self._failed_links = FailedLinks()
+        self._probe_delays: dict[Worker, float] = {}
         self._shared_probes: dict[Worker, asyncio.Task[float]] = {}
 
     def is_demoted(self, worker: Worker) -> bool:
         return self._membership.is_demoted(worker)
+
+    def get_probe_delay(self, worker: Worker) -> float:
+        """Return the latest delay of a worker that probes have demoted, and the highest for any other."""
+        return self._probe_delays.get(worker, _PROBE_TIMEOUT)
 
     def report_late_step(self, replicas: Mapping[Worker, ReplicaId]) -> None:
         self._late_replicas |= replicas
@@ -114,7 +120,9 @@ class StragglerDetector:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             while await self._has_late_step.wait():
-                for worker in await self._find_stragglers(dict(self._late_replicas)):
+                stragglers = await self._find_stragglers(dict(self._late_replicas))
+                self._probe_delays |= stragglers
+                for worker in stragglers:
                     self._start_demotion(worker)
                     tasks.create_task(self._demote_until_recovered(worker))
                 await asyncio.sleep(_SEARCH_INTERVAL + _SEARCH_INTERVAL_PER_WORKER * len(self._late_replicas))
@@ -136,7 +144,8 @@ class StragglerDetector:
     def _list_active_workers(self) -> list[Worker]:
         return [worker for worker in self._membership.workers if not self._membership.is_demoted(worker)]
 
-    async def _find_stragglers(self, replicas: Mapping[Worker, ReplicaId]) -> list[Worker]:
+    async def _find_stragglers(self, replicas: Mapping[Worker, ReplicaId]) -> dict[Worker, float]:
+        """Return the workers to demote, each with the lower of its two delays."""
         reply_seconds, busy_seconds = {}, {}
 
         async def query_worker(worker: Worker) -> None:
@@ -147,7 +156,7 @@ class StragglerDetector:
 
         workers = self._list_active_workers()
         if len(workers) < 2 or not (queried := [worker for worker in workers if worker in replicas]):
-            return []
+            return {}
         await asyncio.gather(*map(query_worker, queried))
         workers.sort(key=lambda worker: reply_seconds.get(worker, 0.0) + busy_seconds.get(worker, 0.0))
         median_worker = workers[(len(workers) - 1) // 2]
@@ -158,14 +167,18 @@ class StragglerDetector:
         median_suspect = sorted(delays, key=delays.__getitem__)[(len(delays) - 1) // 2]
         reference = min(median_worker, median_suspect, key=delays.__getitem__)
         if not (slower := _select_slower(delays, reference)):
-            return []
-        return _select_slower(await _probe_workers([reference, *slower]), reference)
+            return {}
+        confirmed = _select_slower(await _probe_workers([reference, *slower]), reference)
+        return {worker: min(delay, slower[worker]) for worker, delay in confirmed.items()}
 
     async def _demote_until_recovered(self, worker: Worker) -> None:
         healthy_count = 0
         while worker.is_connected and healthy_count < _CONFIRMATION_COUNT:
             self._membership.demote_worker(worker.address)
             await asyncio.sleep(_RECOVERY_CHECK_INTERVAL)
-            others = self._list_active_workers()
-            is_slow = bool(others and _select_slower(await _probe_workers([others[0], worker]), others[0]))
+            is_slow = False
+            if others := self._list_active_workers():
+                delays = await _probe_workers([others[0], worker])
+                is_slow, self._probe_delays[worker] = bool(_select_slower(delays, others[0])), delays[worker]
             healthy_count = 0 if is_slow else healthy_count + 1
+        self._probe_delays.pop(worker, None)

@@ -117,10 +117,9 @@ async def run_step(
             progress.record_sample(sampled_at - started_at, activities)
             if progress.excess_seconds:
                 stragglers.report_late_step(replicas)
-            if progress.is_retry_faster():
-                for index in filter(must_be_replaced, range(len(workers))):
-                    address = workers[index].address
-                    return SlowWorkerError(f"the worker at {address} is slow", address)
+            for index, worker in enumerate(workers):
+                if progress.is_retry_faster(stragglers.get_probe_delay(worker)) and must_be_replaced(index):
+                    return SlowWorkerError(f"the worker at {worker.address} is slow", worker.address)
             stalled = progress.find_stalled_range(straggler_timeout)
             if stalled is not None and may_leave_straggler(stalled):
                 return _build_stall_error(workers[stalled].address, progress.get_activity(stalled))
