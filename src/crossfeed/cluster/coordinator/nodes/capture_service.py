@@ -104,5 +104,5 @@ class CaptureService:
         return None
 
     def _add_report(self, membership: Membership, connection: Connection, report: CaptureReport) -> None:
-        self._segments.add_headers(report.segments)
+        self._segments.add_headers(report.segments, report.record.log)
         membership.handle_message(connection, report)

@@ -297,6 +297,7 @@ class VersionChain:
             change_count += sum(part.row_count for part in parts)
         record = self.planner.finish_version(base, replace(record, manifest=target), planned)
         times = (started_at, time.monotonic())
+        self.planner.budget.record_version(times[1] - started_at)
         return _ComputedVersion(
             record, layers, objects, change_count, *times, attempt_id if prefetch else None
         )

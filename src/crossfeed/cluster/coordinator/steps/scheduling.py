@@ -23,7 +23,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from crossfeed.cluster.coordinator.builds.gaps import Gap, ReplayStart, find_gap, find_replay_start
+from crossfeed.cluster.coordinator.steps.pending_logs import MAX_SEGMENTS_PER_VERSION
 from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
+from crossfeed.cluster.coordinator.steps.version_budget import LogCursor
 from crossfeed.engine.distribution.routing import Channel
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import LogOffset, Position
@@ -44,8 +46,6 @@ Read = tuple[Channel, SegmentPart]
 
 STEP_SIZE_PER_RANGE = 32 << 20
 """The decoded bytes that a step should give each range, with the default `step_memory_bytes`."""
-_MAX_SEGMENTS_PER_VERSION = 500
-_PREFETCHED_SEGMENT_COUNT = 64
 _EXPECTED_CHUNK_SIZE = 4 << 20
 _MAX_CLOCK_ERROR = 1.0
 
@@ -133,6 +133,7 @@ class Scheduler:
 
     Attributes:
         group_limits: None if the group has no other set, and is not aligned.
+        end_sequences: By cursor, the sequence from which the first checkpoint ends a read of the log.
     """
 
     def __init__(
@@ -150,6 +151,7 @@ class Scheduler:
         self._segments = segments
         self._mirrors: dict[str, list[Mirror]] = {}
         self.group_limits: GroupLimits | None = None
+        self.end_sequences: Mapping[LogCursor, int] = {}
 
     def create_schedule(
         self, record: ViewRecord, step_size: int, is_consolidated: bool, held_sources: Collection[str] = ()
@@ -376,8 +378,7 @@ class Scheduler:
             else len(self.find_unfinished_logs(record))
         )
         share = min(group_size, 2 * step_size // max(1, log_count))
-        limits = _CONSOLIDATED_LIMITS if is_consolidated else _Limits(share, _MAX_SEGMENTS_PER_VERSION)
-        self._prefetch_segments(record)
+        limits = _CONSOLIDATED_LIMITS if is_consolidated else _Limits(share, MAX_SEGMENTS_PER_VERSION)
         is_replaying = record.version is None or bool(record.repair_causes)
         for cursor in record.cursors:
             if is_replaying and cursor.shard_id.key in record.repair_causes:
@@ -387,7 +388,8 @@ class Scheduler:
             else:
                 starts = self._find_starts(record, cursor.shard_id) if is_replaying else {}
                 lookup_offset = self._find_lookup_offset(record, cursor) if record.partial_mirrors else None
-                reads, advanced = self._read_log(cursor, starts, limits, lookup_offset)
+                end = self.end_sequences.get(LogCursor(cursor.shard_id, cursor.sequence), math.inf)
+                reads, advanced = self._read_log(cursor, starts, limits, lookup_offset, end)
             cursors.append(advanced)
             for index, group in enumerate(_split_reads(reads, group_size)):
                 if index == len(steps):
@@ -404,18 +406,6 @@ class Scheduler:
         needs_lookups = any(map(record.needs_lookups, self._get_mirrors(shard_id)))
         return checkpoint.position.log_offset if checkpoint and needs_lookups else None
 
-    def _prefetch_segments(self, record: ViewRecord) -> None:
-        """Read in parallel the headers that were reported to an earlier coordinator, or not at all."""
-        names = [
-            log.get_name(sequence)
-            for cursor in record.cursors
-            for log in [self.captures[cursor.shard_id].log]
-            if cursor.sequence < log.next_sequence
-            and not (record.repair_causes and cursor.shard_id.key in record.repair_causes)
-            for sequence in range(cursor.sequence, log.next_sequence)[:_PREFETCHED_SEGMENT_COUNT]
-        ]
-        self._segments.prefetch_headers(names)
-
     def _read_repair(self, record: ViewRecord, cursor: Cursor, limits: _Limits) -> tuple[list[Read], Cursor]:
         shard_id, differences = cursor.shard_id, []
         for mirror in self._get_mirrors(shard_id):
@@ -423,6 +413,7 @@ class Scheduler:
                 continue
             backfill = self.find_backfill(record, mirror, shard_id)
             assert backfill is not None
+            self._segments.prefetch_headers(backfill.list_chunk_names())
             parts = (
                 self._segments.read_header(name).parts[mirror.table.name]
                 for name in backfill.list_chunk_names()
@@ -440,8 +431,9 @@ class Scheduler:
         starts: Mapping[str, ReplayStart],
         limits: _Limits,
         minimum_offset: LogOffset | None = None,
+        end_sequence: float = math.inf,
     ) -> tuple[list[Read], Cursor]:
-        """Return the parts after `cursor`, and the cursor after them. `minimum_offset` overrides `limits`."""
+        """Return the parts after `cursor`, and the cursor after them. `minimum_offset` overrides limits."""
         shard_id, capture = cursor.shard_id, self.captures[cursor.shard_id]
         mirrors, group = self._get_mirrors(shard_id), self.group_limits
         names = group.table_names[shard_id.source] if group else [mirror.table.name for mirror in mirrors]
@@ -449,12 +441,13 @@ class Scheduler:
         if capture.corrected_offsets:
             minimum_offset = max(minimum_offset, find_corrected_offset(capture, names))
         aligned_at = math.inf if group is None or group.aligned_at is None else group.aligned_at
-        if cursor.complete_at >= aligned_at and cursor.position.log_offset > minimum_offset:
+        is_full = cursor.complete_at >= aligned_at or cursor.sequence >= end_sequence
+        if is_full and cursor.position.log_offset > minimum_offset:
             return [], cursor
         reads: list[Read] = []
         size = 0
-        for sequence in range(cursor.sequence, capture.log.next_sequence):
-            segment = self._segments.read_header(capture.log.get_name(sequence))
+        sequences = range(cursor.sequence, capture.log.next_sequence)
+        for sequence, segment in self._segments.iterate_headers(capture.log, sequences):
             for mirror in mirrors:
                 part, start = segment.parts.get(mirror.table.name), starts.get(mirror.name)
                 if part and (start is None or sequence >= start.sequence):
@@ -462,7 +455,7 @@ class Scheduler:
             for name, part in segment.parts.items():
                 size += part.decoded_size if name in names else 0
             is_full = size >= limits.size or sequence - cursor.sequence >= limits.segment_count
-            is_full |= segment.complete_at >= aligned_at
+            is_full |= segment.complete_at >= aligned_at or sequence + 1 >= end_sequence
             # Several segments can end at one position, so only a later one proves that all have been read.
             if is_full and segment.position and segment.position.log_offset > minimum_offset:
                 complete_at = _advance_time(cursor.complete_at, segment.complete_at, self._get_time())

@@ -6,6 +6,7 @@ end of the log.
 """
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -18,6 +19,7 @@ from crossfeed.cluster.coordinator.builds import phases, transitions
 from crossfeed.cluster.coordinator.builds.mirror_set import MirrorSet
 from crossfeed.cluster.coordinator.builds.registry import Builds
 from crossfeed.cluster.coordinator.steps.fan_outs import FanOutSlicer, StepLimits
+from crossfeed.cluster.coordinator.steps.pending_logs import read_pending_logs
 from crossfeed.cluster.coordinator.steps.scheduling import (
     STEP_SIZE_PER_RANGE,
     GroupLimits,
@@ -27,6 +29,7 @@ from crossfeed.cluster.coordinator.steps.scheduling import (
     find_corrected_offset,
     list_error_keys,
 )
+from crossfeed.cluster.coordinator.steps.version_budget import LogCursor, VersionBudget
 from crossfeed.cluster.transport.messages import StepDone
 from crossfeed.config.pipeline import DEFAULT_STEP_MEMORY_BYTES
 from crossfeed.engine.joins.fill import ALL_ROWS
@@ -35,7 +38,7 @@ from crossfeed.model.hot_keys import advance_hot_keys
 from crossfeed.model.plan import Plan
 from crossfeed.model.row_errors import merge_errors
 from crossfeed.model.schema import TableSchema
-from crossfeed.storage.group_record import GroupRecord
+from crossfeed.storage.group_record import Building, GroupRecord
 from crossfeed.storage.records import ViewDefinition, ViewRecord
 
 
@@ -96,6 +99,7 @@ class VersionPlanner:
         self._table_names: dict[str, set[str]] = {}
         self._readers: dict[int, set[int]] = {}
         self._slicer = FanOutSlicer()
+        self.budget = VersionBudget()
 
     def set_definitions(self, definitions: phases.Definitions) -> None:
         self.definitions = definitions
@@ -192,6 +196,10 @@ class VersionPlanner:
         held_sources = {build: self.mirror_sets[build].access.list_held_sources() for build in schedulers}
 
         def create_schedules() -> dict[int, Schedule]:
+            if is_idle:
+                self.budget.choose_ends({}, range_count, time.monotonic())
+            elif aligned_at is None and not state.is_consolidating:
+                self._limit_logs(record, inputs, range_count, state, held_sources)
             return dict(self._create_schedules(record, inputs, range_count, state, held_sources))
 
         is_idle = not unfinished and all(sets[b].cursors and not sets[b].repair_causes for b in schedulers)
@@ -212,6 +220,8 @@ class VersionPlanner:
         record = phases.set_mirror_sets(record, *scheduled_sets)
         stop_causes = dict(self._find_pair_errors(record, inputs)) | inputs.list_freeze_causes()
         needs_step = bool(record.fills) or record.needs_step
+        if not (steps or needs_step):
+            self.budget.record_version(0.0)
         return PlannedVersion(steps or [PlannedStep()] * needs_step, record, stop_causes)
 
     def add_step_results(
@@ -252,6 +262,43 @@ class VersionPlanner:
         if not any(item.name in views and views[item.name].align for item in self._views):
             return None
         return min(item.complete_at for s in inputs.schedulers.values() for item in s.captures.values())
+
+    def _limit_logs(
+        self,
+        record: GroupRecord,
+        inputs: GroupInputs,
+        range_count: int,
+        state: transitions.BuildState,
+        held_sources: Mapping[int, Collection[str]],
+    ) -> None:
+        """Set the schedulers' `end_sequences`. Versions are bounded by time only if that helps a reader."""
+        sets = {
+            build: item
+            for build in inputs.schedulers
+            # A part of the log that slices have applied would overwrite their later changes.
+            if (item := record.mirror_sets[build]).version is None or not item.previewed_sequences
+        }
+        logs = {
+            LogCursor(cursor.shard_id, cursor.sequence): inputs.schedulers[build]
+            .captures[cursor.shard_id]
+            .log
+            for build, item in sets.items()
+            for cursor in item.cursors
+            if cursor.shard_id.source not in held_sources[build]
+            and not (item.repair_causes and cursor.shard_id.key in item.repair_causes)
+        }
+        pending = read_pending_logs(logs, self._table_names, self._builds.segments)
+        has_readers = not all(isinstance(phase, Building) for phase in record.outputs.values())
+        if has_readers and len(pending) > 1:
+            ends = self.budget.choose_ends(pending, range_count, time.monotonic(), state.failure_count)
+        else:
+            ends = {
+                key: log.spans[-1].end_sequence
+                for key, log in pending.items()
+                if log.spans and not log.is_complete
+            }
+        for build in sets:
+            inputs.schedulers[build].end_sequences = ends
 
     def _create_schedules(
         self,

@@ -1,0 +1,240 @@
+"""How much of each log a version reads, so that a backlog does not delay the other sources.
+
+Nothing here reads a clock or a store. A byte's cost depends on the views, so it is measured:
+
+- A source may always read 1.5 times its usual traffic, so a slow store or a slow view creates no backlog.
+- Beyond that it has a *share*, which starts small and is scaled until a version takes `_TARGET_SECONDS`.
+  Its shards get equal parts of that over time.
+- After a long version, the other logs get one without the shares. A change then waits for one long version
+  instead of two.
+- If a backlog's versions have a high fixed cost, smaller ones would only drain it more slowly. The target is
+  then the multiple of that cost with which the backlog ends by its deadline. After that the target keeps
+  rising, so every backlog drains that unlimited versions would drain.
+"""
+
+import heapq
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from crossfeed.storage.records import ShardId
+
+_TARGET_SECONDS = 2.5
+_FIRST_SHARE_PER_RANGE, _MAX_FIRST_SHARE = 256 << 10, 4 << 20
+_MIN_SHARE_FACTOR, _MAX_SHARE_GROWTH = 1 / 16, 4
+_MIN_SAMPLE_RATIO = 2
+_RATE_MARGIN = 1.5
+_HALF_LIFE_SECONDS = 20.0
+"""Of the measurements of a source's traffic, and of a share that is no longer used."""
+_MIN_COST_FACTOR, _MAX_COST_FACTOR = 1.5, 5
+_DEADLINE_SECONDS = 45.0
+"""From the start of a backlog. The rest of the promised 60 s is for capture, the last version and readers."""
+_TARGET_PER_OVERDUE_SECOND = 0.03
+_MIN_LONG_SECONDS, _LONG_FACTOR = 1.0, 3
+
+
+class LogCursor(NamedTuple):
+    """Where one or more of a group's mirror sets are in the log of a shard."""
+
+    shard_id: ShardId
+    sequence: int
+
+
+class LogSpan(NamedTuple):
+    """The segments up to the next checkpoint, which is before `end_sequence`. They have `size` bytes."""
+
+    end_sequence: int
+    size: int
+
+
+class PendingLog(NamedTuple):
+    """The `spans` after a cursor. Unless `is_complete`, the log has further ones."""
+
+    spans: Sequence[LogSpan]
+    is_complete: bool = True
+
+
+@dataclass
+class _SourceBudget:
+    """What has been measured of one source.
+
+    Attributes:
+        rate: The usual bytes per second, from the versions that have read all of the source's logs.
+        share_factor: The share at `measured_at`, as a multiple of the first one.
+        deadline: Set while the source has a backlog.
+        samples: By the bit length of its size, the size and the seconds of the latest version with a share.
+    """
+
+    rate: float = 0.0
+    share_factor: float = 1.0
+    measured_at: float = 0.0
+    deadline: float | None = None
+    sampled_at: float = 0.0
+    samples: dict[int, tuple[int, float]] = field(default_factory=dict)
+
+    def get_share_factor(self, now: float) -> float:
+        """The next backlog may have other tables and operations, so the share returns to the first one."""
+        return float(self.share_factor ** (0.5 ** (max(now - self.measured_at, 0.0) / _HALF_LIFE_SECONDS)))
+
+    def estimate_costs(self) -> tuple[float, float]:
+        """Return a version's fixed seconds and its seconds per byte, from the smallest and largest sample."""
+        min_size, min_seconds = min(self.samples.values())
+        max_size, max_seconds = max(self.samples.values())
+        if max_size < _MIN_SAMPLE_RATIO * min_size or max_seconds <= min_seconds:
+            return min(min_seconds, max_seconds), 0.0
+        slope = (max_seconds - min_seconds) / (max_size - min_size)
+        return max(0.0, min_seconds - min_size * slope), slope
+
+    def get_target_seconds(self, unread_size: int, usual_seconds: float, now: float) -> float:
+        """`usual_seconds` is the duration of a version without the backlog."""
+        fixed_seconds, slope = self.estimate_costs()
+        remaining_seconds = self.deadline - now if self.deadline else 0.0
+        spare_seconds = remaining_seconds - slope * unread_size
+        factor = remaining_seconds / spare_seconds if spare_seconds > 0 else _MAX_COST_FACTOR
+        return max(
+            _TARGET_SECONDS,
+            min(max(factor, _MIN_COST_FACTOR), _MAX_COST_FACTOR) * fixed_seconds,
+            _MAX_COST_FACTOR * min(fixed_seconds, usual_seconds),
+            -remaining_seconds * _TARGET_PER_OVERDUE_SECOND,
+        )
+
+    def adjust_share(self, read_factor: float, seconds: float, target_seconds: float) -> None:
+        """A version has read `read_factor` times the first share of the backlog, in `seconds`."""
+        fixed_seconds, slope = self.estimate_costs()
+        if seconds < target_seconds:
+            variable_seconds = max(seconds - fixed_seconds, seconds / _MAX_SHARE_GROWTH)
+            scale = min(1 + (target_seconds - seconds) / variable_seconds, _MAX_SHARE_GROWTH)
+            if not slope:  # The next sample must have at least twice the size.
+                scale = max(min(target_seconds / seconds, _MAX_SHARE_GROWTH), _MIN_SAMPLE_RATIO + 0.5)
+            self.share_factor = max(self.share_factor, read_factor * scale)
+        else:
+            factor = min(self.share_factor, read_factor * target_seconds / seconds)
+            self.share_factor = max(factor, _MIN_SHARE_FACTOR)
+
+
+def _get_first_share(range_count: int) -> int:
+    return min(_FIRST_SHARE_PER_RANGE * range_count, _MAX_FIRST_SHARE)
+
+
+@dataclass(frozen=True)
+class _Choice:
+    """A version reads `sizes` of the `pending_sizes` bytes. It has no share of the `deferred_sources`."""
+
+    chosen_at: float
+    first_share: int
+    sizes: Counter[ShardId]
+    pending_sizes: Counter[str]
+    unfinished_shards: frozenset[ShardId]
+    deferred_sources: frozenset[str]
+
+
+class VersionBudget:
+    """Decides for one group. Times are on the caller's monotonic clock."""
+
+    def __init__(self) -> None:
+        self._sources: dict[str, _SourceBudget] = defaultdict(_SourceBudget)
+        self._backlog_sizes: dict[ShardId, int] = {}  # What has been read since the shard was last current.
+        self._unfinished_cursors: set[LogCursor] = set()
+        self._choice: _Choice | None = None
+        self._ends: dict[LogCursor, int] = {}
+        self._last_chosen_at: float | None = None
+        self._usual_seconds = 0.0
+        self._was_long = False
+
+    def choose_ends(
+        self, logs: Mapping[LogCursor, PendingLog], range_count: int, now: float, failure_count: int = 0
+    ) -> dict[LogCursor, int]:
+        """Return the sequence at which the next version ends, for each log that it does not finish.
+
+        Each of the version's `failure_count` failed attempts halves the shares.
+        """
+        has_waiting_log = any(log.spans for key, log in logs.items() if key not in self._unfinished_cursors)
+        deferred_sources = frozenset(
+            key.source for key in self._backlog_sizes if self._was_long and has_waiting_log
+        )
+        logs_by_source: dict[str, dict[LogCursor, PendingLog]] = defaultdict(dict)
+        for cursor, log in logs.items():
+            logs_by_source[cursor.shard_id.source][cursor] = log
+        ends, sizes, pending_sizes = dict[LogCursor, int](), Counter[ShardId](), Counter[str]()
+        first_share = _get_first_share(range_count)
+        for name, source_logs in logs_by_source.items():
+            source, is_deferred = self._sources[name], name in deferred_sources
+            source.share_factor, source.measured_at = source.get_share_factor(now), now
+            share = source.share_factor * first_share * 0.5**failure_count
+            usual_size = _RATE_MARGIN * source.rate * self._get_interval(now)
+            size_limit = max(usual_size, _MIN_SHARE_FACTOR * first_share, 0 if is_deferred else share)
+            for cursor, count in self._count_spans(source_logs, size_limit, is_deferred).items():
+                spans, is_complete = source_logs[cursor]
+                sizes[cursor.shard_id] += sum(span.size for span in spans[:count])
+                pending_sizes[name] += sum(span.size for span in spans)
+                if count < len(spans) or not is_complete:
+                    ends[cursor] = spans[count - 1].end_sequence if count else cursor.sequence
+        unfinished_shards = frozenset(cursor.shard_id for cursor in ends)
+        self._choice = _Choice(now, first_share, sizes, pending_sizes, unfinished_shards, deferred_sources)
+        self._ends = ends
+        return ends
+
+    def record_version(self, seconds: float) -> None:
+        """The steps of the version that was chosen last have taken `seconds`, or 0 if it has had none."""
+        if (choice := self._choice) is None:
+            return
+        interval, sizes = self._get_interval(choice.chosen_at), Counter[str]()
+        for shard_id, size in choice.sizes.items():
+            sizes[shard_id.source] += size
+        unfinished_sources = {shard_id.source for shard_id in choice.unfinished_shards}
+        for name, source in self._sources.items():
+            size = sizes[name]
+            if name in unfinished_sources:
+                source.deadline = source.deadline or choice.chosen_at + _DEADLINE_SECONDS
+                if size and seconds and name not in choice.deferred_sources:
+                    source.samples[size.bit_length()] = (size, seconds)
+                    source.measured_at = source.sampled_at = now = choice.chosen_at + seconds
+                    target = source.get_target_seconds(
+                        choice.pending_sizes[name] - size, self._usual_seconds, now
+                    )
+                    source.adjust_share(size / choice.first_share, seconds, target)
+                continue
+            if source.deadline is None and interval:
+                # One large transaction is no usual traffic.
+                size = min(size, round(2 * source.rate * interval) + choice.first_share)
+                source.rate += (size / interval - source.rate) * (1 - 0.5 ** (interval / _HALF_LIFE_SECONDS))
+            source.deadline = None
+            if choice.chosen_at - source.sampled_at > _HALF_LIFE_SECONDS:
+                source.samples = {}
+        has_share = bool(unfinished_sources - choice.deferred_sources)
+        self._was_long = has_share and seconds > max(_MIN_LONG_SECONDS, _LONG_FACTOR * self._usual_seconds)
+        if seconds and not has_share:
+            self._usual_seconds = seconds
+        self._backlog_sizes = {
+            key: self._backlog_sizes.get(key, 0) + choice.sizes[key] for key in choice.unfinished_shards
+        }
+        self._unfinished_cursors = {LogCursor(cursor.shard_id, end) for cursor, end in self._ends.items()}
+        self._choice, self._last_chosen_at = None, choice.chosen_at
+
+    def _get_interval(self, now: float) -> float:
+        return 0.0 if self._last_chosen_at is None else now - self._last_chosen_at
+
+    def _count_spans(
+        self, logs: Mapping[LogCursor, PendingLog], size_limit: float, is_deferred: bool
+    ) -> dict[LogCursor, int]:
+        """Take spans from the log that has had the fewest bytes, for as long as they fit in `size_limit`.
+
+        Unless `is_deferred`, that log gets its first span even if it is larger.
+        """
+        counts, total_size = dict.fromkeys(logs, 0), 0
+        queue = sorted(
+            (self._backlog_sizes.get(key.shard_id, 0), key) for key, log in logs.items() if log.spans
+        )
+        may_exceed = not is_deferred
+        while queue:
+            read_size, cursor = heapq.heappop(queue)
+            spans, count = logs[cursor].spans, counts[cursor]
+            if total_size + spans[count].size > size_limit:
+                if may_exceed and not count:
+                    counts[cursor], may_exceed = 1, False
+                continue
+            counts[cursor], total_size = count + 1, total_size + spans[count].size
+            if count + 1 < len(spans):
+                heapq.heappush(queue, (read_size + spans[count].size, cursor))
+        return counts
