@@ -16,7 +16,8 @@ BATCH_SECONDS, BACKLOG_AT = 0.2, 60.0
 class Group:
     """A version takes `fixed_seconds`, and a second for each `bytes_per_second`, within 20%.
 
-    `backlog_fixed_seconds` is added if it reads the backlog. From `BACKLOG_AT` on, `late_fixed_seconds` is.
+    `backlog_fixed_seconds` is added if it reads the backlog, or with `is_rising` the share of that which has
+    been read. From `BACKLOG_AT` on, `late_fixed_seconds` is added.
     """
 
     range_count: int
@@ -26,6 +27,7 @@ class Group:
     fixed_seconds: float
     backlog_fixed_seconds: float = 0.0
     late_fixed_seconds: float = 0.0
+    is_rising: bool = False
 
     def measure_lags(self, seed, backlog_seconds, span_seconds=0.1, end=240.0):
         """Return each source's highest lag. The backlog's bytes take `backlog_seconds`, in equal spans."""
@@ -53,7 +55,9 @@ class Group:
                 sequences[cursor.shard_id] += count
                 read += [(cursor.shard_id.source, *logs[cursor.shard_id].popleft()) for _ in range(count)]
             seconds = self.fixed_seconds + sum(size for _, _, size in read) / self.bytes_per_second
-            seconds += self.backlog_fixed_seconds * any(name == "tms" for name, _, _ in read)
+            if any(name == "tms" for name, _, _ in read):
+                read_share = sequences[ShardId("tms", 0)] * span_seconds / backlog_seconds
+                seconds += self.backlog_fixed_seconds * (read_share if self.is_rising else 1)
             seconds = (seconds + self.late_fixed_seconds * (now >= BACKLOG_AT)) * generator.uniform(0.8, 1.2)
             budget.record_version(seconds)
             for name, registered_at, _ in read:
@@ -89,6 +93,13 @@ def test_shards_take_turns_if_one_span_of_each_would_be_too_much():
 @pytest.mark.parametrize("fixed_seconds", [1, 2, 4])
 def test_backlog_whose_versions_have_a_high_fixed_cost_ends_within_the_promise(seed, fixed_seconds):
     assert Group(3, 1, 4e6, 0.001, 0.05, fixed_seconds).measure_lags(seed, 25)["tms"] < 60
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("fixed_seconds", "backlog_seconds"), [(3, 3), (6, 6), (9, 10)])
+def test_backlog_whose_fixed_cost_rises_ends_within_the_promise(seed, fixed_seconds, backlog_seconds):
+    group = Group(3, 1, 60e6 / backlog_seconds, 0.001, 0.05, fixed_seconds, is_rising=True)
+    assert group.measure_lags(seed, backlog_seconds, backlog_seconds / 19)["tms"] < 60
 
 
 @pytest.mark.parametrize("steady_share", [0.1, 0.5])

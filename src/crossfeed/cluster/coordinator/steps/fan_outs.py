@@ -99,7 +99,8 @@ class FanOutSlicer:
         for build in schedules.keys() & self._mirror_names.keys():
             record, schedule = group.mirror_sets[build], schedules[build]
             fan_out = self._fan_outs.pop(build, None)
-            if record.version is None or record.repair_causes:
+            is_split = schedule.record.previewed_sequences != record.previewed_sequences  # See `log_limits`.
+            if record.version is None or record.repair_causes or is_split:
                 continue
             if not record.previewed_sequences:
                 slice_count = self._estimate_row_count(group, schedule) // (slice_row_count * range_count)

@@ -9,7 +9,7 @@ from concurrent.futures import wait
 
 from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
 from crossfeed.cluster.coordinator.steps.version_budget import LogCursor, LogSpan, PendingLog
-from crossfeed.storage.segments import Stream
+from crossfeed.storage.segments import Segment, Stream
 
 MAX_SEGMENTS_PER_VERSION = 500
 """Of one shard, unless a transaction has more."""
@@ -17,6 +17,12 @@ _MAX_TOTAL_SEGMENT_COUNT, _MIN_WINDOW_LENGTH = 16_384, 16
 _MAX_WAIT_SECONDS = 0.5
 _SIZE_PER_SEGMENT = 2048
 """What a segment counts for besides its rows, since it takes a request."""
+
+
+def measure_segment(header: Segment, table_names: Collection[str]) -> int:
+    return _SIZE_PER_SEGMENT + sum(
+        part.decoded_size for name, part in header.parts.items() if name in table_names
+    )
 
 
 def read_pending_logs(
@@ -55,8 +61,7 @@ def _list_spans(
     spans, size, end = list[LogSpan](), 0, window.start
     while end < window.stop and (header := segments.get_header(log.get_name(end))):
         end += 1
-        size += _SIZE_PER_SEGMENT
-        size += sum(part.decoded_size for name, part in header.parts.items() if name in table_names)
+        size += measure_segment(header, table_names)
         if header.position:
             spans.append(LogSpan(end, size))
             size = 0

@@ -134,6 +134,8 @@ class Scheduler:
     Attributes:
         group_limits: None if the group has no other set, and is not aligned.
         end_sequences: By cursor, the sequence from which the first checkpoint ends a read of the log.
+        preview_ends: By a cursor that stays, up to where its next transaction is applied (see `log_limits`).
+        applied_sequences: By cursor, up to where earlier versions have applied that transaction.
     """
 
     def __init__(
@@ -152,6 +154,8 @@ class Scheduler:
         self._mirrors: dict[str, list[Mirror]] = {}
         self.group_limits: GroupLimits | None = None
         self.end_sequences: Mapping[LogCursor, int] = {}
+        self.preview_ends: Mapping[LogCursor, int] = {}
+        self.applied_sequences: Mapping[LogCursor, int] = {}
 
     def create_schedule(
         self, record: ViewRecord, step_size: int, is_consolidated: bool, held_sources: Collection[str] = ()
@@ -368,7 +372,7 @@ class Scheduler:
         self, record: ViewRecord, step_size: int, is_consolidated: bool, held_sources: Collection[str]
     ) -> Schedule:
         steps: list[StepInput] = []
-        cursors = []
+        cursors, previewed = [], record.previewed_sequences
         # One range reads all of a shard's share, so that share is also bounded on its own.
         group_size = _CONSOLIDATED_LIMITS.size if is_consolidated else min(step_size, 2 * STEP_SIZE_PER_RANGE)
         # Few shards use all of their share, so the shares may add up to more than a step.
@@ -388,14 +392,33 @@ class Scheduler:
             else:
                 starts = self._find_starts(record, cursor.shard_id) if is_replaying else {}
                 lookup_offset = self._find_lookup_offset(record, cursor) if record.partial_mirrors else None
-                end = self.end_sequences.get(LogCursor(cursor.shard_id, cursor.sequence), math.inf)
+                key = LogCursor(cursor.shard_id, cursor.sequence)
+                end = self.end_sequences.get(key, math.inf)
                 reads, advanced = self._read_log(cursor, starts, limits, lookup_offset, end)
+                if key in self.preview_ends and advanced is cursor and (reads := self._read_preview(key)):
+                    previewed = previewed | {key.shard_id.key: self.preview_ends[key]}
             cursors.append(advanced)
             for index, group in enumerate(_split_reads(reads, group_size)):
                 if index == len(steps):
                     steps.append(StepInput())
                 steps[index].groups.append(group)
-        return Schedule(steps, replace(record, cursors=tuple(cursors), repair_causes={}))
+        return Schedule(
+            steps, replace(record, cursors=tuple(cursors), repair_causes={}, previewed_sequences=previewed)
+        )
+
+    def _read_preview(self, cursor: LogCursor) -> list[Read]:
+        """Return nothing if a change reads another row, since it could not be applied a second time."""
+        shard_id, start = cursor.shard_id, self.applied_sequences.get(cursor, cursor.sequence)
+        headers = self._segments.iterate_headers(
+            self.captures[shard_id].log, range(start, self.preview_ends[cursor])
+        )
+        reads = [
+            ((mirror.name, shard_id.shard), part)
+            for _, header in headers
+            for mirror in self._get_mirrors(shard_id)
+            if (part := header.parts.get(mirror.table.name))
+        ]
+        return [] if any(part.has_partial_moves for _, part in reads) else reads
 
     def _find_lookup_offset(self, record: ViewRecord, cursor: Cursor) -> LogOffset | None:
         """Return the end of the log if the source's history, which lookups need, begins after `cursor`."""
@@ -447,8 +470,9 @@ class Scheduler:
         reads: list[Read] = []
         size = 0
         sequences = range(cursor.sequence, capture.log.next_sequence)
+        applied_sequence = self.applied_sequences.get(LogCursor(shard_id, cursor.sequence), 0)
         for sequence, segment in self._segments.iterate_headers(capture.log, sequences):
-            for mirror in mirrors:
+            for mirror in mirrors if sequence >= applied_sequence else ():
                 part, start = segment.parts.get(mirror.table.name), starts.get(mirror.name)
                 if part and (start is None or sequence >= start.sequence):
                     reads.append(((mirror.name, shard_id.shard), part))

@@ -13,7 +13,8 @@ Nothing here reads a clock or a store. A byte's cost depends on the views, so it
 """
 
 import heapq
-from collections import Counter, defaultdict
+import statistics
+from collections import Counter, defaultdict, deque
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -23,13 +24,15 @@ from crossfeed.storage.records import ShardId
 _TARGET_SECONDS = 2.5
 _FIRST_SHARE_PER_RANGE, _MAX_FIRST_SHARE = 256 << 10, 4 << 20
 _MIN_SHARE_FACTOR, _MAX_SHARE_GROWTH = 1 / 16, 4
-_MIN_SAMPLE_RATIO = 2
+_SAMPLE_COUNT, _MIN_SAMPLE_RATIO = 4, 2
 _RATE_MARGIN = 1.5
 _HALF_LIFE_SECONDS = 20.0
 """Of the measurements of a source's traffic, and of a share that is no longer used."""
 _MIN_COST_FACTOR, _MAX_COST_FACTOR = 1.5, 5
 _DEADLINE_SECONDS = 45.0
 """From the start of a backlog. The rest of the promised 60 s is for capture, the last version and readers."""
+_SPLIT_DEADLINE_SECONDS = 35.0
+"""Capture has already needed time to read a whole large transaction."""
 _TARGET_PER_OVERDUE_SECOND = 0.03
 _MIN_LONG_SECONDS, _LONG_FACTOR = 1.0, 3
 
@@ -49,10 +52,14 @@ class LogSpan(NamedTuple):
 
 
 class PendingLog(NamedTuple):
-    """The `spans` after a cursor. Unless `is_complete`, the log has further ones."""
+    """The `spans` after a cursor. Unless `is_complete`, the log has further ones.
+
+    If it `is_split`, the first spans are the segments of one large transaction.
+    """
 
     spans: Sequence[LogSpan]
     is_complete: bool = True
+    is_split: bool = False
 
 
 @dataclass
@@ -63,7 +70,8 @@ class _SourceBudget:
         rate: The usual bytes per second, from the versions that have read all of the source's logs.
         share_factor: The share at `measured_at`, as a multiple of the first one.
         deadline: Set while the source has a backlog.
-        samples: By the bit length of its size, the size and the seconds of the latest version with a share.
+        samples: The size and the seconds of the latest versions with a share, the last at `sampled_at`.
+        slope: The seconds per byte, from the latest samples whose sizes differed enough. 0 if unknown.
     """
 
     rate: float = 0.0
@@ -71,41 +79,46 @@ class _SourceBudget:
     measured_at: float = 0.0
     deadline: float | None = None
     sampled_at: float = 0.0
-    samples: dict[int, tuple[int, float]] = field(default_factory=dict)
+    samples: deque[tuple[int, float]] = field(default_factory=lambda: deque(maxlen=_SAMPLE_COUNT))
+    slope: float = 0.0
 
     def get_share_factor(self, now: float) -> float:
         """The next backlog may have other tables and operations, so the share returns to the first one."""
         return float(self.share_factor ** (0.5 ** (max(now - self.measured_at, 0.0) / _HALF_LIFE_SECONDS)))
 
-    def estimate_costs(self) -> tuple[float, float]:
-        """Return a version's fixed seconds and its seconds per byte, from the smallest and largest sample."""
-        min_size, min_seconds = min(self.samples.values())
-        max_size, max_seconds = max(self.samples.values())
-        if max_size < _MIN_SAMPLE_RATIO * min_size or max_seconds <= min_seconds:
-            return min(min_seconds, max_seconds), 0.0
-        slope = (max_seconds - min_seconds) / (max_size - min_size)
-        return max(0.0, min_seconds - min_size * slope), slope
+    def add_sample(self, size: int, seconds: float, unread_size: int, now: float) -> None:
+        """A slope that makes versions both too long and too few is measured again."""
+        self.samples.append((size, seconds))
+        self.measured_at = self.sampled_at = now
+        (min_size, min_seconds), (max_size, max_seconds) = min(self.samples), max(self.samples)
+        if max_size >= _MIN_SAMPLE_RATIO * min_size:
+            self.slope = max(max_seconds - min_seconds, 0.0) / (max_size - min_size)
+        elif seconds > 2 * _TARGET_SECONDS and now + seconds * unread_size / size > (self.deadline or 0.0):
+            self.slope = 0.0
+
+    def estimate_fixed_seconds(self) -> float:
+        """It can rise within a backlog, as when every version computes whole window partitions again."""
+        return max(0.0, statistics.median_low(seconds - self.slope * size for size, seconds in self.samples))
 
     def get_target_seconds(self, unread_size: int, usual_seconds: float, now: float) -> float:
         """`usual_seconds` is the duration of a version without the backlog."""
-        fixed_seconds, slope = self.estimate_costs()
+        fixed_seconds = self.estimate_fixed_seconds()
         remaining_seconds = self.deadline - now if self.deadline else 0.0
-        spare_seconds = remaining_seconds - slope * unread_size
+        spare_seconds = remaining_seconds - self.slope * unread_size
         factor = remaining_seconds / spare_seconds if spare_seconds > 0 else _MAX_COST_FACTOR
         return max(
             _TARGET_SECONDS,
             min(max(factor, _MIN_COST_FACTOR), _MAX_COST_FACTOR) * fixed_seconds,
-            _MAX_COST_FACTOR * min(fixed_seconds, usual_seconds),
+            _MAX_COST_FACTOR * usual_seconds,
             -remaining_seconds * _TARGET_PER_OVERDUE_SECOND,
         )
 
     def adjust_share(self, read_factor: float, seconds: float, target_seconds: float) -> None:
         """A version has read `read_factor` times the first share of the backlog, in `seconds`."""
-        fixed_seconds, slope = self.estimate_costs()
         if seconds < target_seconds:
-            variable_seconds = max(seconds - fixed_seconds, seconds / _MAX_SHARE_GROWTH)
+            variable_seconds = max(seconds - self.estimate_fixed_seconds(), seconds / _MAX_SHARE_GROWTH)
             scale = min(1 + (target_seconds - seconds) / variable_seconds, _MAX_SHARE_GROWTH)
-            if not slope:  # The next sample must have at least twice the size.
+            if not self.slope:  # The next sample must have at least twice the size.
                 scale = max(min(target_seconds / seconds, _MAX_SHARE_GROWTH), _MIN_SAMPLE_RATIO + 0.5)
             self.share_factor = max(self.share_factor, read_factor * scale)
         else:
@@ -139,7 +152,7 @@ class VersionBudget:
         self._choice: _Choice | None = None
         self._ends: dict[LogCursor, int] = {}
         self._last_chosen_at: float | None = None
-        self._usual_seconds = 0.0
+        self._usual_durations: deque[float] = deque(maxlen=_SAMPLE_COUNT)  # Of versions without a share.
         self._was_long = False
 
     def choose_ends(
@@ -162,10 +175,12 @@ class VersionBudget:
             source, is_deferred = self._sources[name], name in deferred_sources
             source.share_factor, source.measured_at = source.get_share_factor(now), now
             share = source.share_factor * first_share * 0.5**failure_count
+            if source.deadline is None and any(log.is_split for log in source_logs.values()):
+                source.deadline = now + _SPLIT_DEADLINE_SECONDS
             usual_size = _RATE_MARGIN * source.rate * self._get_interval(now)
             size_limit = max(usual_size, _MIN_SHARE_FACTOR * first_share, 0 if is_deferred else share)
             for cursor, count in self._count_spans(source_logs, size_limit, is_deferred).items():
-                spans, is_complete = source_logs[cursor]
+                spans, is_complete, _ = source_logs[cursor]
                 sizes[cursor.shard_id] += sum(span.size for span in spans[:count])
                 pending_sizes[name] += sum(span.size for span in spans)
                 if count < len(spans) or not is_complete:
@@ -182,17 +197,16 @@ class VersionBudget:
         interval, sizes = self._get_interval(choice.chosen_at), Counter[str]()
         for shard_id, size in choice.sizes.items():
             sizes[shard_id.source] += size
+        usual_seconds = min(self._usual_durations, default=0.0)
         unfinished_sources = {shard_id.source for shard_id in choice.unfinished_shards}
         for name, source in self._sources.items():
             size = sizes[name]
             if name in unfinished_sources:
                 source.deadline = source.deadline or choice.chosen_at + _DEADLINE_SECONDS
                 if size and seconds and name not in choice.deferred_sources:
-                    source.samples[size.bit_length()] = (size, seconds)
-                    source.measured_at = source.sampled_at = now = choice.chosen_at + seconds
-                    target = source.get_target_seconds(
-                        choice.pending_sizes[name] - size, self._usual_seconds, now
-                    )
+                    unread_size, now = choice.pending_sizes[name] - size, choice.chosen_at + seconds
+                    source.add_sample(size, seconds, unread_size, now)
+                    target = source.get_target_seconds(unread_size, usual_seconds, now)
                     source.adjust_share(size / choice.first_share, seconds, target)
                 continue
             if source.deadline is None and interval:
@@ -201,11 +215,12 @@ class VersionBudget:
                 source.rate += (size / interval - source.rate) * (1 - 0.5 ** (interval / _HALF_LIFE_SECONDS))
             source.deadline = None
             if choice.chosen_at - source.sampled_at > _HALF_LIFE_SECONDS:
-                source.samples = {}
+                source.samples.clear()
+                source.slope = 0.0
         has_share = bool(unfinished_sources - choice.deferred_sources)
-        self._was_long = has_share and seconds > max(_MIN_LONG_SECONDS, _LONG_FACTOR * self._usual_seconds)
+        self._was_long = has_share and seconds > max(_MIN_LONG_SECONDS, _LONG_FACTOR * usual_seconds)
         if seconds and not has_share:
-            self._usual_seconds = seconds
+            self._usual_durations.append(seconds)
         self._backlog_sizes = {
             key: self._backlog_sizes.get(key, 0) + choice.sizes[key] for key in choice.unfinished_shards
         }

@@ -19,7 +19,7 @@ from crossfeed.cluster.coordinator.builds import phases, transitions
 from crossfeed.cluster.coordinator.builds.mirror_set import MirrorSet
 from crossfeed.cluster.coordinator.builds.registry import Builds
 from crossfeed.cluster.coordinator.steps.fan_outs import FanOutSlicer, StepLimits
-from crossfeed.cluster.coordinator.steps.pending_logs import read_pending_logs
+from crossfeed.cluster.coordinator.steps.log_limits import LogLimiter
 from crossfeed.cluster.coordinator.steps.scheduling import (
     STEP_SIZE_PER_RANGE,
     GroupLimits,
@@ -29,7 +29,6 @@ from crossfeed.cluster.coordinator.steps.scheduling import (
     find_corrected_offset,
     list_error_keys,
 )
-from crossfeed.cluster.coordinator.steps.version_budget import LogCursor, VersionBudget
 from crossfeed.cluster.transport.messages import StepDone
 from crossfeed.config.pipeline import DEFAULT_STEP_MEMORY_BYTES
 from crossfeed.engine.joins.fill import ALL_ROWS
@@ -38,7 +37,7 @@ from crossfeed.model.hot_keys import advance_hot_keys
 from crossfeed.model.plan import Plan
 from crossfeed.model.row_errors import merge_errors
 from crossfeed.model.schema import TableSchema
-from crossfeed.storage.group_record import Building, GroupRecord
+from crossfeed.storage.group_record import GroupRecord
 from crossfeed.storage.records import ViewDefinition, ViewRecord
 
 
@@ -99,7 +98,8 @@ class VersionPlanner:
         self._table_names: dict[str, set[str]] = {}
         self._readers: dict[int, set[int]] = {}
         self._slicer = FanOutSlicer()
-        self.budget = VersionBudget()
+        self._limiter = LogLimiter()
+        self.budget = self._limiter.budget
 
     def set_definitions(self, definitions: phases.Definitions) -> None:
         self.definitions = definitions
@@ -129,6 +129,7 @@ class VersionPlanner:
         for view in self._views:
             for build in view.mirror_sets:
                 self._readers[build].add(view.build)
+        self._limiter.set_definitions(definitions, self._table_names)
 
     def read_inputs(self) -> GroupInputs:
         """Take the captures' current reports. `definitions` must be those of the current catalog."""
@@ -199,8 +200,11 @@ class VersionPlanner:
             if is_idle:
                 self.budget.choose_ends({}, range_count, time.monotonic())
             elif aligned_at is None and not state.is_consolidating:
-                self._limit_logs(record, inputs, range_count, state, held_sources)
-            return dict(self._create_schedules(record, inputs, range_count, state, held_sources))
+                arguments = (held_sources, self._builds.segments, range_count, state.failure_count)
+                self._limiter.limit_schedulers(record, schedulers, *arguments)
+            schedules = dict(self._create_schedules(record, inputs, range_count, state, held_sources))
+            self._limiter.record_schedules(record, schedules)
+            return schedules
 
         is_idle = not unfinished and all(sets[b].cursors and not sets[b].repair_causes for b in schedulers)
         schedules = create_schedules() if is_idle else await asyncio.to_thread(create_schedules)
@@ -262,43 +266,6 @@ class VersionPlanner:
         if not any(item.name in views and views[item.name].align for item in self._views):
             return None
         return min(item.complete_at for s in inputs.schedulers.values() for item in s.captures.values())
-
-    def _limit_logs(
-        self,
-        record: GroupRecord,
-        inputs: GroupInputs,
-        range_count: int,
-        state: transitions.BuildState,
-        held_sources: Mapping[int, Collection[str]],
-    ) -> None:
-        """Set the schedulers' `end_sequences`. Versions are bounded by time only if that helps a reader."""
-        sets = {
-            build: item
-            for build in inputs.schedulers
-            # A part of the log that slices have applied would overwrite their later changes.
-            if (item := record.mirror_sets[build]).version is None or not item.previewed_sequences
-        }
-        logs = {
-            LogCursor(cursor.shard_id, cursor.sequence): inputs.schedulers[build]
-            .captures[cursor.shard_id]
-            .log
-            for build, item in sets.items()
-            for cursor in item.cursors
-            if cursor.shard_id.source not in held_sources[build]
-            and not (item.repair_causes and cursor.shard_id.key in item.repair_causes)
-        }
-        pending = read_pending_logs(logs, self._table_names, self._builds.segments)
-        has_readers = not all(isinstance(phase, Building) for phase in record.outputs.values())
-        if has_readers and len(pending) > 1:
-            ends = self.budget.choose_ends(pending, range_count, time.monotonic(), state.failure_count)
-        else:
-            ends = {
-                key: log.spans[-1].end_sequence
-                for key, log in pending.items()
-                if log.spans and not log.is_complete
-            }
-        for build in sets:
-            inputs.schedulers[build].end_sequences = ends
 
     def _create_schedules(
         self,

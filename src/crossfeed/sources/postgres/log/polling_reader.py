@@ -17,7 +17,6 @@ from collections.abc import Callable, Iterator
 from concurrent import futures
 from typing import NamedTuple
 
-import numpy as np
 import psycopg
 
 from crossfeed.model.errors import TransientError
@@ -29,9 +28,9 @@ from crossfeed.sources.postgres.client.connection import (
 )
 from crossfeed.sources.postgres.client.names import get_object_name
 from crossfeed.sources.postgres.client.transactions import fetch_flush_lsn
-from crossfeed.sources.postgres.log.pgoutput import BEGIN, LogPart, Messages, get_commit_lsn
+from crossfeed.sources.postgres.log.part_splitting import split_part
+from crossfeed.sources.postgres.log.pgoutput import LogPart, Messages
 from crossfeed.sources.postgres.log.projection import Projection
-from crossfeed.sources.postgres.log.replication import MAX_BATCH_BYTES
 from crossfeed.sources.postgres.log.slot import check_slot
 from crossfeed.sources.postgres.log.slot_copy import MAX_MESSAGE_COUNT, SlotCopy, advance_slot
 
@@ -43,7 +42,6 @@ _TARGET_CALL_SECONDS = 10.0
 _MAX_CALL_SECONDS, _MAX_CURRENT_CALL_SECONDS = 20.0, 5.0
 _MAX_REREAD_RATIO = 4
 _BUFFERED_RANGE_COUNT = 2
-_MAX_PART_MESSAGE_COUNT = 250_000
 _MIN_POLL_INTERVAL, _MAX_POLL_INTERVAL = 0.25, 1.0
 _REQUEST_INTERVAL = 0.05
 _ADVANCE_INTERVAL = 5.0
@@ -113,13 +111,13 @@ class PollingReader:
             self._advancer.result()
         self._update_head()
         self._has_parts.clear()
-        if not self._take_result():
+        if not self._take_result(duration):
             if not self._unread_ranges and self._dispatcher.done():
                 self._dispatcher.result()
             self._has_parts.wait(
                 min(duration, _REQUEST_INTERVAL if self._unread_ranges else _MIN_POLL_INTERVAL)
             )
-            if not self._take_result():
+            if not self._take_result(duration):
                 return None if self._unread_ranges else LogPart(Messages.from_bytes(), self._lsn)
         return next(self._parts)
 
@@ -135,14 +133,14 @@ class PollingReader:
         self.close()
         futures.wait([self._advancer])
 
-    def _take_result(self) -> bool:
+    def _take_result(self, duration: float) -> bool:
         """Set `_parts` to the next call's result, if that has arrived. Raise the error of the next range."""
         while self._unread_ranges:
             item = self._unread_ranges[0]
             is_done = item.result.done()  # Read before `parts`, which is complete by then.
             if item.parts:
                 part = item.parts.popleft()
-                self._lsn, self._parts = max(self._lsn, part.lsn or 0), _split_part(part)
+                self._lsn, self._parts = max(self._lsn, part.lsn or 0), split_part(part, duration)
                 return True
             if not is_done:
                 break
@@ -268,17 +266,3 @@ class PollingReader:
 
 def _count_bytes(part: LogPart) -> int:
     return int(part.messages.ends[-1]) if len(part.messages) else 0
-
-
-def _split_part(part: LogPart) -> Iterator[LogPart]:
-    """Every transaction before a Begin message ends at or before that message's commit LSN."""
-    messages = part.messages
-    while len(messages):
-        count = int(np.searchsorted(messages.starts, messages.starts[0] + MAX_BATCH_BYTES))
-        if (count := min(count, _MAX_PART_MESSAGE_COUNT)) == len(messages):
-            break
-        begins = 1 + np.flatnonzero(messages.kinds[1 : count + 1] == BEGIN)
-        count = int(begins[-1]) if len(begins) else count
-        yield LogPart(messages[:count], get_commit_lsn(messages.read_message(count)) if len(begins) else None)
-        messages = messages[count:]
-    yield LogPart(messages, part.lsn)

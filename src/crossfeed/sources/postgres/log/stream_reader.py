@@ -8,6 +8,7 @@ import numpy as np
 from crossfeed.model.errors import LocalDiskError
 from crossfeed.sources.postgres.client.connection import Connection, ConnectionPool
 from crossfeed.sources.postgres.log.open_transactions import OpenTransaction
+from crossfeed.sources.postgres.log.part_splitting import split_part
 from crossfeed.sources.postgres.log.pgoutput import (
     STREAM_ABORT,
     STREAM_COMMIT,
@@ -44,7 +45,8 @@ class StreamReader:
         try:
             if part := next(self._parts, None):
                 return part
-            self._parts = self._receive_parts(duration)
+            received = self._receive_parts(duration)
+            self._parts = itertools.chain.from_iterable(split_part(item, duration) for item in received)
             return next(self._parts, None)
         except OSError as error:
             raise LocalDiskError(
