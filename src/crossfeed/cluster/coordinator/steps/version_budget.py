@@ -24,6 +24,7 @@ from crossfeed.storage.records import ShardId
 _TARGET_SECONDS = 2.5
 _FIRST_SHARE_PER_RANGE, _MAX_FIRST_SHARE = 256 << 10, 4 << 20
 _MIN_SHARE_FACTOR, _MAX_SHARE_GROWTH = 1 / 16, 4
+_GROWTH_VERSION_COUNT = 3
 _SAMPLE_COUNT, _MIN_SAMPLE_RATIO = 4, 2
 _RATE_MARGIN = 1.5
 _HALF_LIFE_SECONDS = 20.0
@@ -86,15 +87,12 @@ class _SourceBudget:
         """The next backlog may have other tables and operations, so the share returns to the first one."""
         return float(self.share_factor ** (0.5 ** (max(now - self.measured_at, 0.0) / _HALF_LIFE_SECONDS)))
 
-    def add_sample(self, size: int, seconds: float, unread_size: int, now: float) -> None:
-        """A slope that makes versions both too long and too few is measured again."""
+    def add_sample(self, size: int, seconds: float, now: float) -> None:
         self.samples.append((size, seconds))
         self.measured_at = self.sampled_at = now
         (min_size, min_seconds), (max_size, max_seconds) = min(self.samples), max(self.samples)
         if max_size >= _MIN_SAMPLE_RATIO * min_size:
             self.slope = max(max_seconds - min_seconds, 0.0) / (max_size - min_size)
-        elif seconds > 2 * _TARGET_SECONDS and now + seconds * unread_size / size > (self.deadline or 0.0):
-            self.slope = 0.0
 
     def estimate_fixed_seconds(self) -> float:
         """It can rise within a backlog, as when every version computes whole window partitions again."""
@@ -103,7 +101,8 @@ class _SourceBudget:
     def get_target_seconds(self, unread_size: int, usual_seconds: float, now: float) -> float:
         """`usual_seconds` is the duration of a version without the backlog."""
         fixed_seconds = self.estimate_fixed_seconds()
-        remaining_seconds = self.deadline - now if self.deadline else 0.0
+        # The share may need some versions to grow.
+        remaining_seconds = (self.deadline or now) - now - _GROWTH_VERSION_COUNT * fixed_seconds
         spare_seconds = remaining_seconds - self.slope * unread_size
         factor = remaining_seconds / spare_seconds if spare_seconds > 0 else _MAX_COST_FACTOR
         return max(
@@ -115,8 +114,10 @@ class _SourceBudget:
 
     def adjust_share(self, read_factor: float, seconds: float, target_seconds: float) -> None:
         """A version has read `read_factor` times the first share of the backlog, in `seconds`."""
+        if (fixed_seconds := self.estimate_fixed_seconds()) < seconds / 2:  # Noise could explain that much.
+            target_seconds = min(target_seconds, max(_TARGET_SECONDS, _MIN_COST_FACTOR * seconds))
         if seconds < target_seconds:
-            variable_seconds = max(seconds - self.estimate_fixed_seconds(), seconds / _MAX_SHARE_GROWTH)
+            variable_seconds = max(seconds - fixed_seconds, seconds / _MAX_SHARE_GROWTH)
             scale = min(1 + (target_seconds - seconds) / variable_seconds, _MAX_SHARE_GROWTH)
             if not self.slope:  # The next sample must have at least twice the size.
                 scale = max(min(target_seconds / seconds, _MAX_SHARE_GROWTH), _MIN_SAMPLE_RATIO + 0.5)
@@ -205,7 +206,7 @@ class VersionBudget:
                 source.deadline = source.deadline or choice.chosen_at + _DEADLINE_SECONDS
                 if size and seconds and name not in choice.deferred_sources:
                     unread_size, now = choice.pending_sizes[name] - size, choice.chosen_at + seconds
-                    source.add_sample(size, seconds, unread_size, now)
+                    source.add_sample(size, seconds, now)
                     target = source.get_target_seconds(unread_size, usual_seconds, now)
                     source.adjust_share(size / choice.first_share, seconds, target)
                 continue
