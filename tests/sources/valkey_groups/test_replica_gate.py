@@ -117,6 +117,43 @@ def test_other_replica_is_awaited_if_the_url_leads_to_a_replica(group, tmp_path)
             assert (2,) in replica.rows["tiers"]
 
 
+@pytest.mark.parametrize("group", ["sentinel", "standalone"], indirect=True)
+def test_unlisted_replica_is_awaited_after_it_has_disconnected(group):
+    run_commands(connect(group.standby), "CONFIG SET replica-announced no")
+    if group.sentinel:
+        wait_until(lambda: not connect(group.sentinel).execute_command("SENTINEL", "REPLICAS", "main"))
+    with start_replica(group.url) as replica:
+        replica.catch_up()
+        disconnect_standby(group)
+        assert_write_is_held(group, replica, 2)
+        replica.reopen()
+        assert_write_is_held(group, replica, 3)
+
+
+@pytest.mark.parametrize("group", ["cluster"], indirect=True)
+def test_replica_with_two_addresses_is_awaited_again_after_a_bypass(group):
+    def is_awaited_again():
+        run_commands(connect(group.primary), "HINCRBY tier:1 points 1")
+        replica.catch_up()
+        return "to catch up" not in (replica.source.context.waits.describe_overdue() or "")
+
+    run_commands(connect(group.standby), "CONFIG SET replica-announce-ip 127.0.0.2; CLIENT KILL TYPE master")
+    wait_until(lambda: "127.0.0.2" in str(connect(group.primary).info("replication")))
+    with start_replica(group.url, settings={"replica_timeout_seconds": 4}) as replica:
+        disconnect_standby(group)
+        run_commands(connect(group.primary), "HSET tier:2 points 2")
+        replica.read_until(lambda: (2,) in replica.rows["tiers"])
+        connect(group.standby).config_set("masterauth", "")
+        wait_until(is_awaited_again)
+        disconnect_standby(group)
+        wait_until(lambda: connect(group.primary).info("replication")["connected_slaves"] == 1)
+        replica.session.fetch_head()
+        run_commands(connect(group.primary), "HSET tier:3 points 3")
+        read_until_wait(replica, f"127.0.0.1:{group.standby.port}")
+        assert "to acknowledge" in replica.source.context.waits.describe_overdue()
+        assert (3,) not in replica.rows["tiers"]
+
+
 @pytest.mark.parametrize("group", ["standalone"], indirect=True)
 def test_retired_replica_is_forgotten_after_the_timeout(group):
     with start_replica(group.url, settings={"replica_timeout_seconds": 2}) as replica:

@@ -8,6 +8,7 @@ from contextlib import ExitStack, closing
 import msgspec
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.errors import DataError, LogGapError, TransientError
@@ -332,6 +333,8 @@ class PostgresSession(SourceSession):
         )
         if token.log_identity.timeline != self._log_identity.timeline:  # One of them is now the primary.
             state.reported_standbys.clear()
+            for name, standby in state.standbys.items():
+                state.standbys[name] = replace(standby, missed_lsn=0)
         slot.check_slot(connection, self._lsn)
         self._monitor = SchemaMonitor(connection, self._request.tables, state.schema)
         self._deferred.check_prerequisites(connection, state.schema.catalog)

@@ -41,7 +41,8 @@ from crossfeed.model.errors import TransientError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.follower import Follower
-from crossfeed.sources.valkey.server_group import ServerGroup
+from crossfeed.sources.valkey.replication_info import count_replicas
+from crossfeed.sources.valkey.server_group import CURRENT_REPLICA_LAG_SECONDS, ServerGroup
 from crossfeed.sources.valkey.slot_imports import (
     compute_slot,
     expand_ranges,
@@ -52,7 +53,13 @@ from crossfeed.sources.valkey.slot_imports import (
 from crossfeed.sources.valkey.state import NodeToken, ResumeToken
 from crossfeed.sources.valkey.table_copy import Difference, TableCopy
 from crossfeed.sources.valkey.table_layout import TableLayout
-from crossfeed.sources.valkey.topology import fetch_slot_claim, list_cluster_replicas, list_primaries
+from crossfeed.sources.valkey.topology import (
+    connect_to_primary,
+    fetch_slot_claim,
+    is_promoted,
+    list_cluster_replicas,
+    list_primaries,
+)
 
 _HEAD_NUMBER_SHIFT = 24
 _MAX_PENDING_HEAD_COUNT = 10_000
@@ -68,6 +75,7 @@ class _Node:
 
     Attributes:
         stable_slots: Those of its last `SlotClaim`, which is read again after `claim_expires_at`.
+        replica_count: How many the cluster has last listed for it.
         unserved_keys: Its keys outside `stable_slots`.
         imported_keys: Those of them whose slots it is importing.
     """
@@ -78,6 +86,7 @@ class _Node:
     follower: Follower = field(init=False)
     stable_slots: set[int] = field(default_factory=set)
     claim_expires_at: float = 0.0
+    replica_count: int | None = None
     unserved_keys: set[bytes] = field(default_factory=set)
     imported_keys: set[bytes] = field(default_factory=set)
 
@@ -184,7 +193,7 @@ class Cluster(ServerGroup):
         numbers = itertools.count(token.next_node_number if token else 0)
         servers = []
         for primary in self._primaries:
-            own_client = Client(self._context, primary.address, self._url.login)
+            own_client = connect_to_primary(self._context, primary, self._url.login)
             self._resources.enter_context(contextlib.closing(own_client))
             self._check_primaries(own_client)
             servers.append((primary, own_client, own_client.fetch_info("replication")))
@@ -198,7 +207,9 @@ class Cluster(ServerGroup):
                 (n for n in self._nodes if n.token.replication_id in inherited_ids and not n.client), None
             )
             if node is None:
-                self._nodes.append(node := create_node(NodeToken(next(numbers), primary.address)))
+                self._nodes.append(
+                    node := create_node(NodeToken(next(numbers), own_client.connection.address))
+                )
             node.client = own_client
         self._next_node_number = next(numbers)
         self._committed_owners = self._owners = token.key_owners if token else {}
@@ -282,6 +293,19 @@ class Cluster(ServerGroup):
             self._head_number += 1
             self._heads.append((self._head_number, offsets))
             return (self._generation, self._head_number << _HEAD_NUMBER_SHIFT)
+
+    def confirm_head(self) -> bool:
+        """A primary that is cut off from the bus knows only that its promoted replica has fallen silent."""
+        for node in self._live_nodes:
+            assert node.client
+            count = count_replicas(node.follower.info, CURRENT_REPLICA_LAG_SECONDS)
+            if count != node.replica_count:
+                replicas = list_cluster_replicas(node.client)
+                node.replica_count = len(replicas)
+                for address in replicas if count < len(replicas) else ():
+                    if is_promoted(self._context, address, self._url.login):
+                        raise TransientError(f"{node.client.connection.label}: {address} has been promoted.")
+        return True
 
     def merge_differences(self, table_name: str, differences: Mapping[TableCopy, Difference]) -> Difference:
         merged = {}

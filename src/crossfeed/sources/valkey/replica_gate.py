@@ -36,11 +36,13 @@ class ReplicaHistory:
 
     Attributes:
         delay_seconds: By replica, how long it has been delaying a checkpoint.
+        seen_offsets: By replication ID, the highest offset of each replica that the primary has reported.
         first_head_offsets: By replication ID, the first offset that was read from a replica's primary.
         log_progress: By replication ID, how a replica has advanced while its primary did not answer.
     """
 
     delay_seconds: dict[Address, float] = field(default_factory=dict)
+    seen_offsets: dict[str, dict[Address, int]] = field(default_factory=dict)
     first_head_offsets: dict[str, int] = field(default_factory=dict)
     log_progress: dict[str, LogProgress] = field(default_factory=dict)
 
@@ -74,7 +76,7 @@ class ReplicaGate:
         self._listing: ReplicaStates | None = None
         self._pending_listing: Future[ReplicaStates | None] | None = executor.submit(list_replicas)
         self._listed_at: float | None = None
-        self._seen_offsets: dict[Address, int] = {}
+        self._seen_offsets = history.seen_offsets.setdefault(follower.stream.replication_id, {})
         self._head_samples: deque[tuple[float, int]] = deque()
 
     def is_acknowledged(self, offset: int, held_seconds: float) -> bool:
@@ -93,7 +95,11 @@ class ReplicaGate:
             self._record_offset(address, connected_offset)
         if upstream_info and len(self._seen_offsets) == 1:  # The log comes through that replica.
             return True
-        for address in self._list_expected_replicas(connected_offsets):
+        expected_replicas = self._list_expected_replicas(connected_offsets)
+        for address in (self._listing or {}).keys() - expected_replicas:  # Back under another address.
+            self._delay_seconds.pop(address, None)
+            self._earlier_delay_seconds.pop(address, None)
+        for address in expected_replicas:
             state = (self._listing or {}).get(address)
             acknowledged_offset = self._seen_offsets.get(address, _UNKNOWN_OFFSET)
             if acknowledged_offset < offset and state == "promotable" and address in connected_offsets:
@@ -111,7 +117,7 @@ class ReplicaGate:
                 is_bypassed = self._delay_seconds[address] >= timeout_seconds
                 if not is_bypassed:
                     self.awaited_replicas.add(address)
-            if is_bypassed and self._listing is None and address not in connected_offsets:
+            if is_bypassed and state is None and address not in connected_offsets:
                 del self._seen_offsets[address]  # Nothing would tell that it has been retired.
             elif is_bypassed:
                 self.bypassed_replicas.add(address)
@@ -141,13 +147,13 @@ class ReplicaGate:
         return self._seen_offsets[address]
 
     def _list_expected_replicas(self, connected_offsets: Mapping[Address, int]) -> set[Address]:
-        """Return the connected and the listed replicas, except those that are never promoted."""
+        """Return the replicas that are listed or were connected, except those that are never promoted."""
         if self._listing is None:
             return set(self._seen_offsets)
         # The primary may know a replica under another address than the one that a cluster announces.
         has_too_few = len(connected_offsets) < len(self._listing)
         listed = {address for address in self._listing if has_too_few or address in self._seen_offsets}
-        return {item for item in listed | connected_offsets.keys() if self._listing.get(item) != "excluded"}
+        return {item for item in listed | self._seen_offsets.keys() if self._listing.get(item) != "excluded"}
 
 
 class _HeldCheckpoint(NamedTuple):

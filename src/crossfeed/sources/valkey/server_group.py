@@ -10,7 +10,7 @@ from functools import partial
 import msgspec
 
 from crossfeed.model.addresses import Address
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.sources.context import ShardContext
 from crossfeed.sources.valkey.client import Client
@@ -26,12 +26,14 @@ from crossfeed.sources.valkey.table_layout import TableLayout
 from crossfeed.sources.valkey.topology import ReplicaStates, find_sentinel_primary, list_sentinel_replicas
 from crossfeed.sources.valkey.urls import SourceUrl
 
+CURRENT_REPLICA_LAG_SECONDS = 1
+"""A replica acknowledges once a second. One that is later may have been promoted."""
 _MAX_REPLICA_LAG_SECONDS = 5
 _PROBE_TIMEOUT_SECONDS = 2.0
 
 
 class ServerGroup(ABC):
-    """Continues from `position` and `token`. Only `fetch_head` may be called by other threads.
+    """Continues from `position` and `token`. Other threads may only fetch and confirm the head.
 
     Attributes:
         copies: Each server's copy of each table, by the name of its stored state.
@@ -90,6 +92,10 @@ class ServerGroup(ABC):
     def describe_unknown_lag(self) -> str:
         """Implements `SourceSession.describe_unknown_lag`."""
         return ""
+
+    @abstractmethod
+    def confirm_head(self) -> bool:
+        """Return whether the last `fetch_head` came from the primaries. It may raise `TransientError`."""
 
     @abstractmethod
     def merge_differences(self, table_name: str, differences: Mapping[TableCopy, Difference]) -> Difference:
@@ -199,6 +205,10 @@ class SingleServer(ServerGroup):
             partial(list_sentinel_replicas, self._context, self._url, primary) if primary else None,
             self._upstream,
         )
+        if (
+            primary
+        ):  # The caller probes only after a first checkpoint, which a replaced primary must not give.
+            self.fetch_head()
 
     def advance(self, duration: float) -> bool:
         return self._follower.advance(duration)
@@ -219,6 +229,19 @@ class SingleServer(ServerGroup):
             self._check_primary(checks_isolation=self._is_replica_missing)
             self._check_replicas(count)
         return (self._generation, self._upstream.fetch_head_offset(info))
+
+    def confirm_head(self) -> bool:
+        """`fetch_head` uses the Sentinels' previous answer, which can precede a replica's promotion."""
+        count = count_replicas(self._follower.info, CURRENT_REPLICA_LAG_SECONDS)
+        if self._url.sentinel_service and count < self._replica_count:
+            try:
+                answer = find_sentinel_primary(self._context, self._url, self._sentinel_primary)
+            except CrossfeedError:
+                return False
+            self._check_answer(answer)
+            if not answer.is_confirmed:
+                return False
+        return not self.describe_unknown_lag()
 
     def describe_unknown_lag(self) -> str:
         if not self._upstream.has_reached_primary:
@@ -255,8 +278,7 @@ class SingleServer(ServerGroup):
         if answer and answer.exception():
             self._is_primary_confirmed = False
         elif answer:
-            if (address := answer.result().address) != self._client.connection.address:
-                raise TransientError(f"{self._client.connection.label}: Sentinel has promoted {address}.")
+            self._check_answer(answer.result())
             self._sentinel_primary = answer.result()
             self._is_primary_confirmed = answer.result().is_confirmed
         self._sentinel_answer = self._sentinel_executor.submit(
@@ -266,6 +288,10 @@ class SingleServer(ServerGroup):
             self._sentinel_primary,
             checks_isolation=checks_isolation,
         )
+
+    def _check_answer(self, primary: SentinelPrimary) -> None:
+        if primary.address != self._client.connection.address:
+            raise TransientError(f"{self._client.connection.label}: Sentinel has promoted {primary.address}.")
 
     def _check_replicas(self, count: int) -> None:
         """Without a Sentinel, only the `count` of following replicas shows that none has been promoted."""

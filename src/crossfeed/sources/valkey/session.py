@@ -128,6 +128,9 @@ class ValkeySession(SourceSession):
     def describe_unknown_lag(self) -> str:
         return self._servers.describe_unknown_lag()
 
+    def is_head_sufficient(self) -> bool:
+        return self._servers.confirm_head()
+
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
         with self._lock:
             values = self._servers.get_committed_values(table.name).values()

@@ -1,5 +1,6 @@
 """Finds the servers that hold a source's keys."""
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from itertools import chain
@@ -16,9 +17,10 @@ from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.connection import Connection
 from crossfeed.sources.valkey.slot_imports import expand_ranges
 from crossfeed.sources.valkey.state import ResumeToken, SentinelPrimary
-from crossfeed.sources.valkey.urls import SourceUrl, parse_url
+from crossfeed.sources.valkey.urls import Login, SourceUrl, parse_url
 
 _SENTINEL_TIMEOUT_SECONDS = 2.0
+_REPLICA_TIMEOUT_SECONDS = 1.0
 _MAX_PEER_PING_MS = 1000
 _MAX_PRIMARY_SILENCE_MS = 3000  # A Sentinel sends a PING every second.
 _SLOT_COUNT = 16384
@@ -31,11 +33,13 @@ ReplicaStates = dict[Address, ReplicaState]
 
 
 class Primary(NamedTuple):
-    """A primary node of a cluster."""
+    """A primary node of a cluster. `address` has its host name if no other node shares that."""
 
     node_id: str
     address: Address
     has_slots: bool
+    ip_address: Address
+    epoch: int
 
 
 class SlotClaim(NamedTuple):
@@ -61,30 +65,66 @@ def connect_client(context: ShardContext, url: SourceUrl, token: ResumeToken | N
     token = select_url_token(url, token)
     if url.sentinel_service:
         return Client(context, find_sentinel_primary(context, url, token.sentinel_primary).address, url.login)
-    errors = []
+    errors: list[TransientError] = []
+    chosen: Client | None = None
+    chosen_epoch = -1
     for address in dict.fromkeys([*url.addresses, *(node.address for node in token.nodes)]):
         try:
-            client = Client(context, address, url.login)
+            with ExitStack() as on_exit:
+                client = on_exit.enter_context(closing(Client(context, address, url.login)))
+                epoch, reaches_all_nodes = _read_topology_epoch(client, url)
+                if epoch > chosen_epoch:
+                    on_exit.pop_all()
+                    if chosen:
+                        chosen.close()
+                    chosen, chosen_epoch = client, epoch
         except TransientError as error:
             errors.append(error)
             continue
-        if len(url.addresses) > 1 and not client.is_cluster_node:
-            client.close()
-            raise ConfigError(
-                f"{client.connection.label} is not in cluster mode, but its URL has several hosts.",
-                "List independent servers as separate entries of urls.",
-            )
+        if reaches_all_nodes:
+            break
+    if chosen is None:
+        raise errors[0]
+    return chosen
+
+
+def _read_topology_epoch(client: Client, url: SourceUrl) -> tuple[int, bool]:
+    """Also return whether the node reaches all others. If not, it may have missed a failover."""
+    if client.is_cluster_node:
+        primaries = list_primaries(client)  # A removed node still answers, as a cluster without slots.
+        flag_texts = (row[2] for row in _list_node_rows(client))
+        return max(item.epoch for item in primaries), all(
+            {"fail", "fail?"}.isdisjoint(text.split(",")) for text in flag_texts
+        )
+    if len(url.addresses) > 1:
+        raise ConfigError(
+            f"{client.connection.label} is not in cluster mode, but its URL has several hosts.",
+            "List independent servers as separate entries of urls.",
+        )
+    return 0, True
+
+
+def connect_to_primary(context: ShardContext, primary: Primary, login: Login) -> Client:
+    """Use the node's IP address if its host name leads to another node."""
+    for address in dict.fromkeys([primary.address, primary.ip_address]):
         with ExitStack() as on_error:
-            on_error.callback(client.close)
-            try:
-                if client.is_cluster_node:
-                    list_primaries(client)  # A removed node still answers, as a cluster without slots.
-            except TransientError as error:
-                errors.append(error)
-                continue
-            on_error.pop_all()
-        return client
-    raise errors[0]
+            client = on_error.enter_context(closing(Client(context, address, login)))
+            if (node_id := _get_own_row(_list_node_rows(client))[0]) == primary.node_id:
+                on_error.pop_all()
+                return client
+    raise TransientError(
+        f"{client.connection.label} is the cluster's node {node_id}, but {primary.node_id} announces it.",
+        "Give each node its own cluster-announce-ip or cluster-announce-port.",
+    )
+
+
+def is_promoted(context: ShardContext, address: Address, login: Login) -> bool:
+    """Return whether the cluster's node at `address` answers as a primary with slots."""
+    try:
+        with closing(Client(context, address, login, _REPLICA_TIMEOUT_SECONDS)) as client:
+            return bool(fetch_slot_claim(client).ranges)
+    except CrossfeedError:
+        return False
 
 
 @contextmanager
@@ -93,7 +133,7 @@ def connect_to_primaries(context: ShardContext, token: ResumeToken | None = None
     url = parse_url(context.url, context.label)
     with closing(connect_client(context, url, token)) as client, ExitStack() as stack:
         primaries = list_primaries(client) if client.is_cluster_node else []
-        clients = [stack.enter_context(closing(Client(context, p.address, url.login))) for p in primaries]
+        clients = [stack.enter_context(closing(connect_to_primary(context, p, url.login))) for p in primaries]
         for primary_client in clients:
             list_primaries(primary_client)  # Only a migration's source names its target.
         yield clients or [client]
@@ -185,14 +225,16 @@ def list_sentinel_replicas(
         try:
             with closing(Connection(context, address, url.sentinel_login, _SENTINEL_TIMEOUT_SECONDS)) as link:
                 replies = link.execute_pipeline(requests)
+                is_isolated = _is_isolated(link, primary.service)
         except CrossfeedError:
             return None
-        return replies if all(isinstance(reply, list) for reply in replies) else None
+        return [*replies, is_isolated] if all(isinstance(reply, list) for reply in replies) else None
 
     results = list(filter(None, map_in_threads(ask_sentinel, url.addresses, len(url.addresses))))
-    listings = [listing for listing, _ in results]
+    listings = [listing for listing, _, _ in results]
+    is_minority = all(is_isolated for _, _, is_isolated in results)  # The others may reach every replica.
     suspicion_count, quorum = 0, len(results)
-    for _, item in results:
+    for _, item, _ in results:
         fields = dict(zip(item[::2], item[1::2], strict=True))
         address = Address(fields[b"ip"].decode(), int(fields[b"port"]))
         if address == primary.address:
@@ -209,7 +251,7 @@ def list_sentinel_replicas(
         if address.port and address != primary.address and states.get(address) != live_state:
             is_excluded = fields[b"slave-priority"] == b"0"
             # A replaced primary has no `master-host` until it is a replica, and cannot be promoted before.
-            is_down = b"s_down" in fields[b"flags"] or fields[b"master-host"] == b"?"
+            is_down = (b"s_down" in fields[b"flags"] and not is_minority) or fields[b"master-host"] == b"?"
             states[address] = "excluded" if is_excluded else "down" if is_down else live_state
     return states if listings else None
 
@@ -259,18 +301,21 @@ def list_primaries(client: Client) -> list[Primary]:
     """
     primaries, slot_count = [], 0
     nodes_text = client.execute("CLUSTER", "NODES").decode()
+    endpoints = [line.split()[1] for line in nodes_text.splitlines()]
+    names = Counter((_parse_hostname(item), _parse_endpoint(item).port) for item in endpoints)
     for line in nodes_text.splitlines():
-        node_id, endpoint, flag_text, _, _, _, _, _, *slots = line.split()
+        node_id, endpoint, flag_text, _, _, _, epoch, _, *slots = line.split()
         flags = set(flag_text.split(","))
-        socket_text, hostname = [*endpoint.split(","), ""][:2]
+        socket_text, hostname = endpoint.partition(",")[0], _parse_hostname(endpoint)
         ip, port = _parse_endpoint(endpoint)
         if "master" not in flags:
             continue
         if flags.isdisjoint({"fail", "noaddr", "handshake"}):
-            host = hostname or ip or client.connection.address.host
+            ip_address = Address(ip or client.connection.address.host, port)
             ranges = _parse_slot_ranges(slots)
             slot_count += sum(last - first + 1 for first, last in ranges)
-            primaries.append(Primary(node_id, Address(host, port), bool(ranges)))
+            address = Address(hostname, port) if hostname and names[hostname, port] == 1 else ip_address
+            primaries.append(Primary(node_id, address, bool(ranges), ip_address, int(epoch)))
         elif slots:
             raise TransientError(
                 f"{client.connection.label}: the cluster's primary {socket_text} has failed, and no replica "
@@ -291,13 +336,25 @@ def list_primaries(client: Client) -> list[Primary]:
 
 def list_cluster_replicas(client: Client) -> ReplicaStates:
     """Return the replicas of `client`'s node."""
-    rows = [line.split() for line in client.execute("CLUSTER", "NODES").decode().splitlines()]
-    own_id = next(row[0] for row in rows if "myself" in row[2].split(","))
+    rows = _list_node_rows(client)
+    own_id = _get_own_row(rows)[0]
     flag_sets = {_parse_endpoint(row[1]): row[2].split(",") for row in rows if row[3] == own_id}
     return {
         address: "excluded" if "nofailover" in flags else "down" if "fail" in flags else "promotable"
         for address, flags in flag_sets.items()
     }
+
+
+def _list_node_rows(client: Client) -> list[list[str]]:
+    return [line.split() for line in client.execute("CLUSTER", "NODES").decode().splitlines()]
+
+
+def _get_own_row(rows: list[list[str]]) -> list[str]:
+    return next(row for row in rows if "myself" in row[2].split(","))
+
+
+def _parse_hostname(endpoint: str) -> str:
+    return [*endpoint.split(","), ""][1]
 
 
 def _parse_endpoint(endpoint: str) -> Address:
@@ -308,8 +365,7 @@ def _parse_endpoint(endpoint: str) -> Address:
 
 def fetch_slot_claim(client: Client) -> SlotClaim:
     """Return what `client`'s node says of itself."""
-    rows = map(str.split, client.execute("CLUSTER", "NODES").decode().splitlines())
-    _, _, _, _, _, _, epoch, _, *slots = next(row for row in rows if "myself" in row[2].split(","))
+    _, _, _, _, _, _, epoch, _, *slots = _get_own_row(_list_node_rows(client))
     imported_slots = [text[1:].partition("-<-")[0] for text in slots if "-<-" in text]
     migrating_slots = {int(text[1:].partition("->-")[0]) for text in slots if "->-" in text}
     return SlotClaim(

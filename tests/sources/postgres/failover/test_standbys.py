@@ -324,6 +324,25 @@ def test_skipped_standby_that_is_several_probes_late_is_awaited_again(pair, monk
         replica.read_until(lambda: "to catch up" not in describe_waits(replica))
 
 
+def test_skipped_standby_that_has_caught_up_is_awaited_from_the_start_of_a_session(pair, monkeypatch):
+    monkeypatch.setattr(primary_monitor, "_PROBE_INTERVAL_SECONDS", 600)
+    with pair.replicate() as replica:
+        with monkeypatch.context() as patch:
+            patch.setattr(commit_gate, "STANDBY_TIMEOUT_SECONDS", 0.5)
+            pair.replication_proxy.cut("reset")
+            pair.primary.execute("INSERT INTO orders VALUES (101)")
+            pair.primary.assert_replicated(replica)
+        pair.replication_proxy.restore()
+        wait_for_standby(pair, replica.checkpoint.position.offset)
+        pair.replication_proxy.cut("reset")
+        pair.primary.execute("INSERT INTO orders VALUES (102)")
+        replica.reopen()
+        wait_until(lambda: [replica.read_batch(), "standby" in describe_waits(replica)][1])
+        for _ in range(10):
+            replica.read_batch()
+        assert (102,) not in replica.rows["orders"]
+
+
 @pytest.fixture
 def unlisted_pair(pair, request):
     """The URL has only the primary, which shows the standby by its slot, or to a monitor by its sender."""

@@ -147,9 +147,9 @@ class PrimaryMonitor:
             self._probed_lsns.append(emit_barrier(connection) if has_sender else fetch_flush_lsn(connection))
 
     def _resume_waiting(self, standby: Standby, flush_lsn: int | None) -> None:
-        """The first probe has no LSN to compare with, so it starts the wait only for a new standby."""
+        """The first probe compares only with `missed_lsn`, since a session may not last for a second one."""
         oldest_lsn = min(filter(None, self._probed_lsns), default=0)
-        if (flush_lsn or -1) >= max(oldest_lsn, standby.missed_lsn) and (oldest_lsn or standby.is_new):
+        if (flush_lsn or -1) >= max(oldest_lsn, standby.missed_lsn):
             standby.is_awaited = True
 
     def _probe_host(self, host: UrlHost) -> bool:

@@ -8,6 +8,7 @@ class StandbyState(msgspec.Struct, frozen=True):
 
     is_awaited: bool
     slot_name: str = ""
+    missed_lsn: int = 0
 
 
 class Standby:
@@ -21,9 +22,8 @@ class Standby:
 
     def __init__(self, name: str, state: StandbyState | None) -> None:
         self.name = name
-        self.is_new = state is None
-        self.is_awaited, self.slot_name = (state.is_awaited, state.slot_name) if state else (False, "")
-        self.missed_lsn = 0
+        state = state or StandbyState(is_awaited=False)
+        self.is_awaited, self.slot_name, self.missed_lsn = state.is_awaited, state.slot_name, state.missed_lsn
 
     def get_state(self) -> StandbyState:
-        return StandbyState(self.is_awaited, self.slot_name)
+        return StandbyState(self.is_awaited, self.slot_name, self.missed_lsn)
