@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 import urllib3
 
+from crossfeed.config.gateway import GatewayConfig
 from crossfeed.config.monitoring import MonitoringConfig
 from crossfeed.model.addresses import Address
 from crossfeed.monitoring.report import BuildStatus, PipelineStatus
@@ -26,7 +27,7 @@ def test_causes_reach_other_machines_only_if_allowed(peer, settings, has_details
         def get_request(self):
             return super().get_request()[0], (peer, 1)
 
-    config = SimpleNamespace(monitoring=MonitoringConfig(**settings))
+    config = SimpleNamespace(monitoring=MonitoringConfig(**settings), gateway=GatewayConfig())
     with RelabelingServer(Address("127.0.0.1", 0)) as server:
         url = server.start_serving(SimpleNamespace(status=STATUS, config=config, has_recent_sample=True))
         responses = [
@@ -41,7 +42,7 @@ def test_causes_reach_other_machines_only_if_allowed(peer, settings, has_details
 
 
 def test_old_sample_is_not_served():
-    config = SimpleNamespace(monitoring=MonitoringConfig())
+    config = SimpleNamespace(monitoring=MonitoringConfig(), gateway=GatewayConfig())
     with MonitoringServer(Address("127.0.0.1", 0)) as server:
         url = server.start_serving(SimpleNamespace(status=STATUS, config=config, has_recent_sample=False))
         codes = [

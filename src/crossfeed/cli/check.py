@@ -11,6 +11,7 @@ from pathlib import Path
 
 from crossfeed.catalog.reconciliation import check_removed_shards
 from crossfeed.catalog.source_catalog import SourceCatalog, merge_tables
+from crossfeed.cli.check_users import list_filter_warnings
 from crossfeed.cli.explain import describe_origin, read_catalog, resolve_definition
 from crossfeed.cli.status import fetch_status
 from crossfeed.cluster.capture.previous_logs import PreviousLogs
@@ -103,6 +104,7 @@ def check_pipeline(config: Config) -> list[CheckResult]:
         with metadata_result.collect_error():
             _check_removed_shards(config, storage)
     results = [storage_result, metadata_result, _check_settings(config, pipeline_id)]
+    results[-1].warnings += list_filter_warnings(config, catalog.applied.sql_views if catalog.applied else {})
     if config.monitoring.listen is not None:
         results.append(CheckResult("monitoring.listen"))
         with results[-1].collect_error():

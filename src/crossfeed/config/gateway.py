@@ -1,5 +1,6 @@
 """The `[gateway]` section."""
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Literal, Self
 
@@ -32,6 +33,11 @@ class UserConfig(Section):
         """None means all."""
         is_limited = self.views is not None or self.row_filters
         return frozenset([*(self.views or ()), *self.row_filters]) if is_limited else None
+
+    def list_unknown_filters(self, view_names: Iterable[str]) -> list[str]:
+        """Return the names in `row_filters` that may be misspelled. One that `views` repeats is not."""
+        known_names = {name.lower() for name in (*view_names, *(self.views or ()))}
+        return [name for name in self.row_filters if name.lower() not in known_names]
 
     @model_validator(mode="after")
     def check_rights(self) -> Self:

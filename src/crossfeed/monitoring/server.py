@@ -1,5 +1,7 @@
 """The coordinator's read-only HTTP endpoint."""
 
+import base64
+import hmac
 import logging
 import socket
 import socketserver
@@ -30,6 +32,7 @@ _SECURITY_POLICY = (
 _DETAILS_HINT = (
     "For details, run `crossfeed status`, connect to localhost, or set monitoring.allow_remote_details."
 )
+_LOGIN_HINT = "For details, run `crossfeed status`, or log in as a gateway user who may read every view."
 _logger = logging.getLogger(__name__)
 
 
@@ -95,6 +98,8 @@ class _RequestHandler(BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(body)))
         self.send_header("Content-Security-Policy", _SECURITY_POLICY)
         self.send_header("X-Content-Type-Options", "nosniff")
+        if status == HTTPStatus.UNAUTHORIZED:
+            self.send_header("WWW-Authenticate", 'Basic realm="Crossfeed", charset="UTF-8"')
         self.send_header("Cache-Control", "no-store")
         self.end_headers()
         if self.command != "HEAD":
@@ -111,6 +116,8 @@ class _RequestHandler(BaseHTTPRequestHandler):
         match path:
             case "/" | "/status.json" if not self._may_read_details():
                 return HTTPStatus.FORBIDDEN, _TEXT, f"{_DETAILS_HINT}\n".encode()
+            case "/" | "/status.json" if not self._has_login():
+                return HTTPStatus.UNAUTHORIZED, _TEXT, f"{_LOGIN_HINT}\n".encode()
             case "/" | "/status.json" | "/metrics" | "/health/fresh" if not monitor.has_recent_sample:
                 return _create_health_response(["the coordinator has taken no recent sample"])
             case "/":
@@ -131,15 +138,29 @@ class _RequestHandler(BaseHTTPRequestHandler):
             case "/health/fresh":
                 if (problems := status.list_problems()) and not self._may_read_details():
                     problems = [f"not every view is fresh. {_DETAILS_HINT}"]
+                elif problems and not self._has_login():
+                    problems = [f"not every view is fresh. {_LOGIN_HINT}"]
                 return _create_health_response(problems)
         return HTTPStatus.NOT_FOUND, _TEXT, b"Use /, /status.json, /metrics or /health/{live,active,fresh}.\n"
 
     def _may_read_details(self) -> bool:
-        """Causes quote keys and values of the sources, and the endpoint has neither logins nor TLS."""
+        """Causes quote keys and values of the sources, and the endpoint has no TLS."""
         is_local = Address(self.client_address[0].removeprefix("::ffff:"), 0).is_loopback
         return (
             is_local and self._has_loopback_host()
         ) or self.server.monitor.config.monitoring.allow_remote_details
+
+    def _has_login(self) -> bool:
+        """Return whether the gateways would show this client the causes. Without users, they show anyone."""
+        users, header = self.server.monitor.config.gateway.users, self.headers.get("Authorization", "")
+        logins = (
+            f"{name}:{user.password.get_secret_value()}".encode()
+            for name, user in users.items()
+            if user.readable_views is None
+        )
+        return not users or any(
+            hmac.compare_digest(header.encode(), b"Basic " + base64.b64encode(login)) for login in logins
+        )
 
     def _has_loopback_host(self) -> bool:
         header = self.headers.get("Host", "localhost").lower()

@@ -19,7 +19,10 @@ _CLAUSE_KEYWORDS = {
     *("select", "where", "group", "having", "window", "order", "limit", "offset", "fetch", "for", "union"),
     *("intersect", "except", "qualify", "values", "with"),
 }
-_DUCKDB_KEYWORDS = {"qualify", "asof", "positional", "semi", "anti", "pivot", "unpivot"}
+DESCRIBE_KEYWORDS = {"describe", "desc", "show", "summarize"}
+# These start a query, and its input follows them without FROM.
+_INPUT_KEYWORDS = {*DESCRIBE_KEYWORDS, "pivot", "pivot_wider", "unpivot", "pivot_longer"}
+_DUCKDB_KEYWORDS = {"qualify", "asof", "positional", "semi", "anti", *_INPUT_KEYWORDS}
 _NON_ALIAS_KEYWORDS = {
     *_CLAUSE_KEYWORDS,
     *_DUCKDB_KEYWORDS,
@@ -72,6 +75,9 @@ def list_table_names(tokens: Sequence[str], is_duckdb: bool) -> Iterator[TableNa
             levels[-1:] = levels[-1:] if len(levels) == 1 else []
         elif previous == ".":
             continue
+        elif keyword in _INPUT_KEYWORDS:
+            if previous in ("", "(", *DESCRIBE_KEYWORDS) or (previous, level.clause) == (")", "with"):
+                level.clause, level.expects_table = keyword, True
         elif keyword == "from":
             is_operator = previous == "distinct" and keywords[start - 1] in ("is", "not")
             starts_query = previous in ("", "(") and keywords[max(start - 1, 0)] != "trim"
@@ -83,7 +89,7 @@ def list_table_names(tokens: Sequence[str], is_duckdb: bool) -> Iterator[TableNa
         elif keyword == ",":
             level.expects_table = level.clause == "from"
         elif keyword in _CLAUSE_KEYWORDS:
-            is_cte_list = previous in ("", "(")  # And not WITH ORDINALITY or WITH TIME ZONE.
+            is_cte_list = previous in ("", "(", *DESCRIBE_KEYWORDS)  # Not WITH ORDINALITY or TIME ZONE.
             if {"with": is_cte_list, "for": level.clause != ""}.get(keyword, previous != "as"):
                 level.clause = keyword
                 if keyword == "with" and keywords[index + 1] == "recursive":

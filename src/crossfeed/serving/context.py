@@ -22,7 +22,7 @@ from crossfeed.serving.shortcuts import Shortcuts
 from crossfeed.serving.sql.postgres.analyzer import Analyzers
 from crossfeed.serving.sql.result_cache import ResultCache
 from crossfeed.serving.sql.sized_cache import SizedCache
-from crossfeed.serving.store.view_state import SnapshotConfirmation, SnapshotScope
+from crossfeed.serving.store.view_state import SnapshotConfirmation, SnapshotScope, ViewStates
 from crossfeed.serving.subscriptions.history import SubscriptionHistory
 from crossfeed.storage.records import ShardId
 
@@ -38,6 +38,8 @@ class ReaderContext:
         confirm_version: Returns once a new snapshot would not be behind any that a client has seen. If it
             raises TransientError, the client's statement fails. Any result is then called with the snapshot.
             None if this is the only gateway.
+        cover_snapshot: Call before a client learns of versions that `confirm_version` has not given. Every
+            gateway then waits for them. It may raise TransientError.
         read_egress: Blocks, and returns the rows of `crossfeed.egress`.
         query_nodes: Set if they hold the rows. The tables of `database` are then empty.
         read_head: Asks capture for the head of a shard's log. It may raise TransientError.
@@ -55,6 +57,7 @@ class ReaderContext:
     query_nodes: QueryNodeClient | None = None
     read_head: Callable[[ShardId], Awaitable[HeadRead]] = field(kw_only=True)
     ask_writer: Callable[[Any], Awaitable[Any]] = field(kw_only=True)
+    cover_snapshot: Callable[[ViewStates], ViewStates] = lambda views: views
     get_time: Callable[[], float] = time.time
     is_time_known: Callable[[], bool] = lambda: True
     shortcuts: Shortcuts = field(default_factory=Shortcuts)

@@ -266,7 +266,10 @@ def _serve_views(
     upper_bounds = UpperBoundWriter(node.storage.metadata)
     router = ClientRouter(pool, node.config.gateway.max_connections)
     definitions = DefinitionService(
-        node.storage.metadata, link, lambda value: pool.publisher.set_roots({Root.DEFINITIONS: value})
+        node.storage.metadata,
+        link,
+        lambda value: pool.publisher.set_roots({Root.DEFINITIONS: value}),
+        lambda: watcher.file_config,
     )
     history = SubscriptionHistory(node.storage, store.buffer_pool, node.config.gateway.history_seconds)
     pool.publisher.set_roots({Root.SUBSCRIPTION_HISTORY: history})

@@ -3,6 +3,7 @@
 | Key | Value |
 |---|---|
 | `serving/ceilings` | `VersionRanks` that no gateway with a copy of all rows has gone beyond |
+| `serving/filters` | Each user's last row filters, and the builds that they apply to |
 | `serving/directory` | `ServingDirectory` |
 | `serving/views/NAME` | The newest `ViewRecord` of the view that a query node of every shard has applied |
 | `serving/groups/GROUP` | The same for a shared group, as a `ServedGroup`. The newest build counts |
@@ -22,6 +23,7 @@ SERVING_PREFIX = "serving/"
 DIRECTORY_KEY = f"{SERVING_PREFIX}directory"
 SERVED_RECORD_PREFIX = f"{SERVING_PREFIX}views/"
 SERVED_GROUP_PREFIX = f"{SERVING_PREFIX}groups/"
+ROW_FILTERS_KEY = f"{SERVING_PREFIX}filters"
 UPPER_BOUNDS_KEY = f"{SERVING_PREFIX}ceilings"
 
 VersionRanks = dict[str, tuple[int, int]]

@@ -24,7 +24,7 @@ pytestmark = [
 ]
 
 
-def run_dbt(shop, project_directory, *arguments):
+def run_dbt(shop, project_directory, *arguments, exit_code=0):
     environment = os.environ | {
         "PYTHONPATH": str(ROOT / "src"),
         "DO_NOT_TRACK": "1",
@@ -35,7 +35,7 @@ def run_dbt(shop, project_directory, *arguments):
     result = subprocess.run(
         [DBT_PROGRAM, *arguments], cwd=project_directory, env=environment, capture_output=True, text=True
     )
-    assert result.returncode == 0, result.stdout + result.stderr
+    assert result.returncode == exit_code, result.stdout + result.stderr
     return result.stdout
 
 
@@ -67,3 +67,24 @@ def test_project_is_built_repeated_and_edited(shop, tmp_path):
     nodes = json.loads((project / "target/catalog.json").read_text())["nodes"]
     assert list(nodes["model.shop.best_region"]["columns"]) == ["region", "attainment"]
     assert "PASS=3" in run_dbt(shop, project, "run", "--full-refresh", "--select", "fct_orders+")
+
+
+def test_seed_is_refused_instead_of_cut_to_the_length_of_its_type(shop, tmp_path):
+    seeds = {
+        "long_varchar": ("varchar(3)", "USA1"),
+        "long_varying": ("CHARACTER VARYING (3)", "USA1"),
+        "long_char": ("char", "US"),
+        "long_element": ("varchar(3)[]", '"{USA,""US,A""}"'),
+        "exact_varchar": ("varchar(3)", "ÜSA"),
+        "exact_unbounded": ("varchar", "USA1"),
+        "exact_element": ("varchar(3)[]", '"{USA,NULL}"'),
+    }
+    project = shutil.copytree(ROOT / "examples/dbt", tmp_path / "project")
+    for name, (_, value) in seeds.items():
+        (project / f"seeds/{name}.csv").write_text(f"code\n{value}\n")
+    entries = [{"name": name, "config": {"column_types": {"code": seeds[name][0]}}} for name in seeds]
+    (project / "seeds/lengths.yml").write_text(json.dumps({"version": 2, "seeds": entries}))
+    output = run_dbt(shop, project, "seed", "--select", *seeds, exit_code=1)
+    assert "PASS=3 WARN=0 ERROR=4" in output and "value too long for type varchar(3)" in output
+    with shop.connect("analyst") as analyst:
+        assert analyst.execute("TABLE exact_varchar").fetchall() == [("ÜSA",)]

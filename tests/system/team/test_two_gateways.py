@@ -12,6 +12,10 @@ from concurrent.futures import Future, ThreadPoolExecutor
 import psycopg
 import pytest
 
+from crossfeed.config.loader import load_config
+from crossfeed.storage.owned_record import read_record
+from crossfeed.storage.pipeline_storage import open_storage
+from crossfeed.storage.serving_records import UPPER_BOUNDS_KEY, VersionRanks
 from crossfeed.testbed.servers import EtcdCluster, PostgresServer
 from crossfeed.testbed.servers.ports import PortReservation
 from tests.system.team.support import (
@@ -48,13 +52,14 @@ def can_connect(shop, port):
 
 
 @contextlib.contextmanager
-def run_cluster(directory, shard_count=0):
+def run_cluster(directory, shard_count=0, cluster_settings=""):
     with PostgresServer(directory / "postgres") as server, EtcdCluster(directory / "etcd", 1) as etcd:
         shop = TeamShop(server.url, directory, shard_count)
         shop.create_tables()
         shop.settings = (
             f'[views]\n[metadata]\nurls = ["{etcd.urls[0]}"]\n[cluster]\nsecret = "0123456789abcdef"\n'
         )
+        shop.settings += cluster_settings
         shop.write_config()
         with shop.pipeline:
             shop.pipeline.wait_for(lambda: shop.pipeline.query("SELECT 1"))
@@ -98,6 +103,27 @@ def test_other_gateway_has_the_definitions_and_resumes_a_subscription(tmp_path):
         subscriber.open_cursor()
         assert 0 < subscriber.read_until(version) < subscriber.rows.total()
         assert subscriber.rows == compute_rows(shop)
+        subscriber.connection.close()
+
+
+def test_versions_of_create_and_of_a_subscription_are_below_the_stored_upper_bound(tmp_path):
+    """A gateway on query nodes waits only for the versions that this bound covers."""
+
+    def read_bound():
+        return (read_record(metadata, UPPER_BOUNDS_KEY, VersionRanks) or {}).get("sales", (0, 0))
+
+    settings = "version_interval_seconds = 0.02\n"
+    with run_cluster(tmp_path, cluster_settings=settings) as shop, shop.connect("engineer") as engineer:
+        metadata = open_storage(load_config(shop.pipeline.config_path)).metadata
+        engineer.execute(f"CREATE MATERIALIZED VIEW sales AS {ORDERS_SQL}")
+        assert read_bound() > (0, 0)
+        subscriber = Subscriber(shop, "analyst")
+        subscriber.read_until(0)
+        first_bound = read_bound()
+        while subscriber.version <= first_bound[1]:
+            shop.execute("UPDATE orders SET amount = amount + 1 WHERE id = 3")
+            subscriber.read_until(subscriber.version + 1)
+        assert subscriber.version <= read_bound()[1]
         subscriber.connection.close()
 
 

@@ -45,8 +45,8 @@ def read_egress(metadata: MetadataStore) -> list[EgressRow]:
 
 
 def encode_egress_variable(rows: Sequence[EgressRow], readable_views: ViewStates, login: Login) -> str:
-    """Return `rows` as JSON. A user who is limited to some views gets only the unfiltered views' sources."""
-    states = (state for name, state in readable_views.items() if not login.get_row_filter(name))
+    """Return `rows` as JSON. A user with `views` gets only their sources, and one with a row filter none."""
+    states = () if login.row_filters else readable_views.values()
     sources = {shard.source for state in states for shard in state.status.shards}
     return msgspec.json.encode(
         [row for row in rows if login.view_names is None or row.source in sources]

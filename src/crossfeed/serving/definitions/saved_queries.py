@@ -6,7 +6,7 @@ from functools import cache, lru_cache
 from crossfeed.config.sql_views import SqlView, SqlViews
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier
-from crossfeed.planner.table_names import list_table_names
+from crossfeed.planner.table_names import DESCRIBE_KEYWORDS, list_table_names
 from crossfeed.serving.definitions.service import StoredDefinitions
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.lexer import MAX_TOKEN_COUNT, Token, TokenKind, tokenize_sql
@@ -26,7 +26,7 @@ def find_name(name: str, names: Collection[str], dialect: str) -> str | None:
 
 def mentions_saved_query(tokens: list[Token], lower_case_names: frozenset[str]) -> bool:
     return not lower_case_names.isdisjoint(
-        [text.strip('"').lower() for kind, text, _ in tokens if kind in _NAME_KINDS]
+        [token.value.lower() for token in tokens if token.kind in _NAME_KINDS]
     )
 
 
@@ -51,9 +51,18 @@ def list_saved_relations(
 
 
 def expand_saved_queries(
-    tokens: list[Token], views: SqlViews, login: Login, dialect: str, is_nested: bool = False
+    tokens: list[Token],
+    views: SqlViews,
+    login: Login,
+    dialect: str,
+    bodies: dict[str, list[Token]],
+    is_nested: bool = False,
 ) -> list[Token]:
-    """In a nested query, each view's name gets its schema, so that no CTE of the caller can shadow it."""
+    """In a nested query, each view's name gets its schema, so that no CTE of the caller can shadow it.
+
+    `bodies` receives each used query's text, after those that it reads. Each must also bind by itself: as a
+    subquery, it would take a column that its own tables lack from the caller.
+    """
     expanded: list[Token] = []
     end = 0
     for table in list_table_names([token.text for token in tokens], dialect == "duckdb"):
@@ -71,7 +80,10 @@ def expand_saved_queries(
             expanded.pop()
         if expanded[-1].keyword == "table":
             expanded[-1:] = _tokenize_text("SELECT * FROM")
-        body = expand_saved_queries(_tokenize_text(views[name].sql), views, login, dialect, is_nested=True)
+        elif dialect == "duckdb" and expanded[-1].keyword in DESCRIBE_KEYWORDS:
+            expanded += _tokenize_text("FROM")
+        body = expand_saved_queries(_tokenize_text(views[name].sql), views, login, dialect, bodies, True)
+        bodies[name] = body
         alias = "" if table.has_alias else quote_identifier(name)
         expanded += [*_tokenize_text("("), *body, *_tokenize_text(f") {alias}")]
         if len(expanded) > MAX_TOKEN_COUNT:

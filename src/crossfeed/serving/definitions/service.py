@@ -3,15 +3,17 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
 from functools import cached_property
 from typing import Any, NamedTuple
 
 from crossfeed.cluster.runtime.node import CoordinatorLink
 from crossfeed.cluster.transport.messages import ChangeViews, ViewsChanged
+from crossfeed.config.pipeline import Config
 from crossfeed.config.sql_views import SqlView
 from crossfeed.model.errors import TransientError
 from crossfeed.monitoring.report import STATUS_KEY, decode_status
+from crossfeed.serving.definitions.filter_changes import FilterGrants, GrantStore
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.records import read_catalog
 
@@ -20,8 +22,15 @@ _POLL_INTERVAL = 1.0
 
 @dataclass(frozen=True, eq=False)
 class StoredDefinitions:
+    """`group_names` are those that the file gives. `grants` is None until the catalog has been read."""
+
     sql_views: dict[str, SqlView] = field(default_factory=dict)
     file_names: tuple[str, ...] = ()
+    group_names: frozenset[str] = frozenset()
+    grants: FilterGrants | None = None
+
+    def list_values(self) -> list[object]:
+        return [getattr(self, item.name) for item in fields(self)]
 
     @cached_property
     def saved_names(self) -> frozenset[str]:
@@ -43,8 +52,14 @@ class DefinitionService:
     """Runs in the writer's event loop."""
 
     def __init__(
-        self, metadata: MetadataStore, link: CoordinatorLink, publish: Callable[[StoredDefinitions], None]
+        self,
+        metadata: MetadataStore,
+        link: CoordinatorLink,
+        publish: Callable[[StoredDefinitions], None],
+        get_file_config: Callable[[], Config],
     ) -> None:
+        self._get_file_config = get_file_config
+        self._grant_store = GrantStore(metadata)
         self._metadata = metadata
         self._link = link
         self._publish = publish
@@ -84,16 +99,21 @@ class DefinitionService:
             if self._finished_count > earlier_count:
                 return
             self._started_count += 1
-            applied = (await asyncio.to_thread(read_catalog, self._metadata)).applied
+            definitions = await asyncio.to_thread(self._read_definitions)
             self._finished_count = self._started_count
-            if applied:
-                definitions = StoredDefinitions(applied.sql_views, tuple(applied.definitions.views))
-                if (definitions.sql_views, definitions.file_names) != (
-                    self._definitions.sql_views,
-                    self._definitions.file_names,
-                ):
-                    self._definitions = definitions
-                    self._publish(definitions)
+            if definitions and definitions.list_values() != self._definitions.list_values():
+                self._definitions = definitions
+                self._publish(definitions)
+
+    def _read_definitions(self) -> StoredDefinitions | None:
+        config = self._get_file_config()  # A catalog that is read later has any edit that has been applied.
+        catalog = read_catalog(self._metadata)
+        if not (applied := catalog.applied):
+            return None
+        views = applied.definitions.views
+        group_names = frozenset(view["group"] for view in views.values() if view.get("group"))
+        grants = self._grant_store.update_grants(config, catalog)
+        return StoredDefinitions(applied.sql_views, tuple(views), group_names, grants)
 
     def _read_build_error(self, build: int) -> str | None:
         entry = self._metadata.get(STATUS_KEY)

@@ -141,6 +141,8 @@ class _Reader:
             get_time=state.get_time,
             is_time_known=lambda: bool(state.values[NodeField.IS_TIME_KNOWN]),
         )
+        if settings.needs_confirmation and not settings.is_sharded:
+            context.cover_snapshot = upper_bounds.cover_snapshot
         self._sessions = sessions = SessionServer(context, settings.allows_anonymous, self)
         context.analyzers.start_server()
 

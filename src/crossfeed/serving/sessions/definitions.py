@@ -10,6 +10,7 @@ import msgspec
 
 from crossfeed.cluster.transport.messages import ChangeViews
 from crossfeed.config.sql_views import CreateView, DropViews, SqlView, SqlViews, ViewStatement
+from crossfeed.model.errors import TransientError
 from crossfeed.planner.table_names import list_table_names
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
@@ -41,7 +42,9 @@ class SessionDefinitions:
         settings: SessionSettings,
         cancellation: Cancellation,
         confirm_version: Callable[[SnapshotScope], object],
+        list_view_names: Callable[[Query], set[str]],
     ) -> None:
+        self._list_view_names = list_view_names
         self._context = context
         self._login = login
         self._settings = settings
@@ -106,9 +109,18 @@ class SessionDefinitions:
 
     def _expand_query(self, query: Query) -> Query:
         views, dialect = self._context.definitions.sql_views, self._settings.dialect
+        bodies: dict[str, list[Token]] = {}
         with limit_nesting():
-            tokens = expand_saved_queries(query.tokens, views, self._login, dialect)
-        return query if tokens is query.tokens else replace(query, tokens=tokens)
+            tokens = expand_saved_queries(query.tokens, views, self._login, dialect, bodies)
+        return replace(query, tokens=tokens, saved_queries=bodies) if bodies else query
+
+    def _check_inputs(self, query: Query) -> None:
+        """Rights, DROP and expansion rely on the names that the tokens show, so those must be all."""
+        tables = list_table_names([token.text for token in query.tokens], self._settings.dialect == "duckdb")
+        found_names = {table.view_name.lower() for table in tables if table.view_name}
+        if missed := [name for name in self._list_view_names(query) if name.lower() not in found_names]:
+            message = f'a saved query cannot read view "{min(missed)}" in this way'
+            raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, message, "name it in a FROM clause")
 
     def _build_view(
         self, command: DefineView, describe_query: Callable[[Query], list[ResultColumn]]
@@ -140,6 +152,7 @@ class SessionDefinitions:
         if command.is_materialized or _needs_source(view, definitions.sql_views):
             return view
         columns = describe_query(Query(tokens))
+        self.run_expanded(Query(tokens), self._check_inputs)
         if len({column.name for column in columns}) < len(columns):
             raise SqlError("42701", f'two columns of view "{command.name}" have the same name')
         return msgspec.structs.replace(
@@ -149,10 +162,12 @@ class SessionDefinitions:
     def _wait_for_build(self, name: str, build: int) -> None:
         error_count, check_at = 0, time.monotonic() + _ERROR_CHECK_INTERVAL
         while True:
-            state = self._context.database.get_latest_views().get(name)
+            state = (views := self._context.database.get_latest_views()).get(name)
             snapshot_id = state.status.snapshot_id if state and state.is_published else None
             if snapshot_id and snapshot_id.build >= build:
-                return
+                with suppress(TransientError):
+                    self._context.cover_snapshot(views)
+                    return
             definitions = self._context.definitions
             if name not in definitions.sql_views and name not in definitions.file_names:
                 raise SqlError(SqlState.UNDEFINED_TABLE, f'view "{name}" was dropped during its backfill')

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from crossfeed.model.errors import TransientError
 from crossfeed.model.status import ViewStatus
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
@@ -116,10 +117,12 @@ class ChangeFeed:
 
     def _wait_for_version(self, min_version: int, previous: ViewState | None) -> ViewState:
         while True:
-            if (state := self._context.database.get_latest_views().get(self._name)) is None:
+            views = self._context.database.get_latest_views()
+            if (state := views.get(self._name)) is None:
                 raise SqlError(SqlState.UNDEFINED_TABLE, f'view "{self._name}" has been dropped')
             if state.is_published and _get_version(state) >= min_version:
-                return state
+                with suppress(TransientError):  # A version waits for the metadata store.
+                    return self._context.cover_snapshot(views)[self._name]
             if previous and time.monotonic() > self._renewal_at:
                 with suppress(SqlError):
                     self._record_version(previous.status)

@@ -6,6 +6,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Any
 
+from crossfeed.model.schema import Column
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.encoding.values import (
@@ -16,11 +17,12 @@ from crossfeed.serving.sessions.definitions import SessionDefinitions
 from crossfeed.serving.sessions.execution import PLAN_COLUMN, ColumnsChangedError, QueryExecution
 from crossfeed.serving.sessions.interval_style import check_interval_output
 from crossfeed.serving.sessions.system_views import SystemViews
-from crossfeed.serving.sessions.transaction import ReadTransaction
+from crossfeed.serving.sessions.transaction import ReadTransaction, list_view_columns
 from crossfeed.serving.sessions.wait_for import PositionWaiter
 from crossfeed.serving.sessions.wait_target import WaitTarget
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, SnapshotLostError
 from crossfeed.serving.sql.commands import Parameters, Query, build_query
+from crossfeed.serving.sql.lexer import Token
 from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.connection import ConnectionLostError
 from crossfeed.serving.sql.postgres.front_end import SET_CONFIG_REQUEST, WAIT_FOR_REQUEST, FrontEnd
@@ -67,15 +69,34 @@ class SnapshotReader:
             context, transaction, self._compiler, self.front_end, cancellation, write_warning
         )
         self.definitions = SessionDefinitions(
-            context, login, settings, cancellation, transaction.confirm_version
+            context, login, settings, cancellation, transaction.confirm_version, self._list_view_names
         )
+        self._bound_columns: dict[str, tuple[Column, ...]] = {}
+        self._bound_queries: dict[tuple[str, str], list[Token]] = {}  # By dialect and name.
         self._waiter = PositionWaiter(context, login, transaction, cancellation)
 
     def describe_query(self, query: Query, reads_rows: bool = False) -> list[ResultColumn]:
         """Return the result columns of `query` without running it. `reads_rows` is set for a cursor."""
         return self.definitions.run_expanded(query, partial(self._describe_query, reads_rows=reads_rows))
 
+    def _bind_saved_queries(self, query: Query) -> None:
+        """Raise the error of a saved query in `query` that does not bind by itself to the present columns."""
+        if not query.saved_queries:
+            return
+        if (columns := list_view_columns(self.transaction.get_views())) != self._bound_columns:
+            self._bound_columns, self._bound_queries = columns, {}
+        for name, tokens in query.saved_queries.items():
+            if self._bound_queries.get((self._settings.dialect, name)) != tokens:
+                self._describe_query(Query(tokens, literal_settings=query.literal_settings), reads_rows=False)
+                self._bound_queries[self._settings.dialect, name] = tokens
+
+    def _list_view_names(self, query: Query) -> set[str]:
+        if analysis := self._compiler.analyze_query(query):
+            return list_references(analysis).view_names
+        return self._compiler.build_duckdb_query(query, None).references.view_names
+
     def _describe_query(self, query: Query, reads_rows: bool) -> list[ResultColumn]:
+        self._bind_saved_queries(query)
         if analysis := self._compiler.analyze_query(query):
             if reads_rows and analysis.relations:
                 with self.transaction.enter_query(list_references(analysis), reads_rows):
@@ -129,6 +150,7 @@ class SnapshotReader:
         restart_deadline = time.monotonic() + UNAVAILABLE_TIMEOUT
         while True:
             try:
+                self._bind_saved_queries(query)
                 compiled = self._compiler.compile_query(query)
             except ConnectionLostError:  # Translation reads PostgreSQL's catalog.
                 if time.monotonic() > restart_deadline:
@@ -140,7 +162,11 @@ class SnapshotReader:
             if self.front_end.has_interval_style and not query.prefix:
                 check_interval_output(query, compiled, self.describe_query(query), row_format.binary_flags)
             try:
-                return self._execution.open_result(query.prefix, compiled, row_format)
+                columns, stream = self._execution.open_result(query.prefix, compiled, row_format)
+                views = self.transaction.get_views()
+                if not query.saved_queries or list_view_columns(views) == self._bound_columns:
+                    return columns, stream
+                stream.close()  # An edit was published before the snapshot was pinned.
             except ColumnsChangedError:
                 pass  # The snapshot is pinned now, so the next analysis has its columns.
             except SnapshotLostError:

@@ -4,7 +4,7 @@ import dataclasses
 import math
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 import msgspec
 from msgspec.structs import replace
@@ -29,6 +29,18 @@ def select_readable(views: ViewStates, login: Login) -> ViewStates:
         for name, state in views.items()
         if login.can_read(name)
     }
+
+
+def hide_group_names(views: ViewStates, login: Login, explicit_names: Collection[str]) -> ViewStates:
+    """A default group is named after one of its views. If that is hidden, use the first of `views` in it."""
+    if login.view_names is None:
+        return views
+    result, shown_names = dict(views), dict[str, str]()
+    for name, state in sorted(views.items()):
+        if (group_name := state.status.group_name) and group_name not in (*views, *explicit_names):
+            status = replace(state.status, group_name=shown_names.setdefault(group_name, name))
+            result[name] = dataclasses.replace(state, status=status)
+    return result
 
 
 def _hide_messages(state: ViewState, has_row_filter: bool) -> ViewState:

@@ -29,6 +29,7 @@ from crossfeed.serving.errors import (
 )
 from crossfeed.serving.execution.database import list_snapshot_ids
 from crossfeed.serving.sessions import status
+from crossfeed.serving.sessions.filter_checks import check_filters_apply
 from crossfeed.serving.sql.access import (
     QueryReferences,
     build_undefined_table_error,
@@ -181,6 +182,9 @@ class ReadTransaction:
                         raise build_undefined_table_error(name)
                     status.check_view_published(views[name])
                     check_row_filter(views[name])
+            statuses = [views[name].status for name in references.view_names]
+            check_filters_apply(self._context, self._login, statuses, self._cancellation)
+            with self.allow_interrupt():
                 self._update_variables(views, references)
                 yield views
         finally:
@@ -201,7 +205,7 @@ class ReadTransaction:
             return self._database.get_latest_views()
         self._has_transaction = True
         views = self._database.begin_snapshot(self.cursor)
-        if not _list_columns(self._snapshot).items() <= _list_columns(views).items():
+        if not list_view_columns(self._snapshot).items() <= list_view_columns(views).items():
             message = "a view was redefined before this transaction changed its dialect"
             self._snapshot_error = SqlError(
                 SqlState.SERIALIZATION_FAILURE, message, "start a new transaction"
@@ -215,7 +219,8 @@ class ReadTransaction:
         if self._settings.dialect == "duckdb":
             variables["settings"] = json.dumps(self._settings.values)
         if references.reads_status:
-            variables["status"] = status.encode_status_variable(views, self._context.get_latest_time())
+            shown = status.hide_group_names(views, self._login, self._context.definitions.group_names)
+            variables["status"] = status.encode_status_variable(shown, self._context.get_latest_time())
         if references.reads_egress:
             variables["egress"] = encode_egress_variable(self._context.read_egress(), views, self._login)
         for name, value in variables.items():
@@ -227,5 +232,5 @@ class ReadTransaction:
             self.time_zone = time_zone
 
 
-def _list_columns(views: ViewStates) -> dict[str, tuple[Column, ...]]:
+def list_view_columns(views: ViewStates) -> dict[str, tuple[Column, ...]]:
     return {name: state.table.view.columns for name, state in views.items() if state.table}

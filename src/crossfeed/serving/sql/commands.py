@@ -61,12 +61,14 @@ class Query:
     """`prefix` is `EXPLAIN`, `EXPLAIN ANALYZE` or empty.
 
     `literal_settings` are those under which its literals were read, if it was prepared or declared earlier.
+    `saved_queries` has, by name, the expanded text of each saved query that `tokens` include.
     """
 
     tokens: list[Token]
     prefix: str = ""
     parameters: Parameters = NO_PARAMETERS
     literal_settings: dict[str, str] | None = None
+    saved_queries: dict[str, list[Token]] | None = None
 
 
 @dataclass(frozen=True)

@@ -6,8 +6,15 @@ from typing import Any
 
 from dbt.adapters.base import available
 from dbt.adapters.postgres import PostgresAdapter, PostgresConnectionManager, PostgresCredentials
+from dbt_common.exceptions import DbtRuntimeError
 
 _SOURCE_TABLE_PATTERN = re.compile(r'"?\bcrossfeed"?\."?(?!public\b)[\w-]+"?\.')
+_BOUNDED_TYPE_PATTERN = re.compile(
+    r"[\w.\" ]*(char|character|bit|varying)\"?\s*(\(\s*(?P<length>\d+)\s*\))?\s*(?P<array>\[.*|array.*)?",
+    re.I,
+)
+_SINGLE_LENGTH_TYPES = {"char", '"char"', "character", "nchar", "national char", "national character", "bit"}
+_ARRAY_ELEMENT_PATTERN = re.compile(r'"((?:[^"\\]|\\.)*)"|([^{},"\s][^{},]*)')
 
 
 @dataclass
@@ -47,6 +54,8 @@ class CrossfeedAdapter(PostgresAdapter):
             column_types.get(name) or self.convert_type(table, index) or "text"
             for index, name in enumerate(table.column_names)
         ]
+        for index, type_name in enumerate(types):
+            _check_lengths(names[index], type_name, [row[index] for row in table.rows])
         rows = [list(map(_format_literal, row)) for row in table.rows or [[None] * len(names)]]
         rows[0] = [f"CAST({literal} AS {name})" for literal, name in zip(rows[0], types, strict=True)]
         values = ", ".join(f"({', '.join(row)})" for row in rows)
@@ -55,6 +64,23 @@ class CrossfeedAdapter(PostgresAdapter):
         )
         condition = "" if table.rows else " WHERE false"
         return f"SELECT {outputs} FROM (VALUES {values}) seed ({', '.join(names)}){condition}"
+
+
+def _check_lengths(column_name: str, type_name: str, values: list[object]) -> None:
+    """An INSERT refuses what exceeds a type's length by more than spaces, whereas a cast cuts it."""
+    match = _BOUNDED_TYPE_PATTERN.fullmatch(type_name.strip())
+    if not match or not (match["length"] or type_name.strip().lower().split("[")[0] in _SINGLE_LENGTH_TYPES):
+        return
+    max_length = int(match["length"] or 1)
+    for text in (str(value) for value in values if value is not None):
+        elements = _split_array(text) if match["array"] else [text]
+        if any(len(element.rstrip(" ")) > max_length for element in elements):
+            raise DbtRuntimeError(f"value too long for type {type_name} in column {column_name}: {text!r}")
+
+
+def _split_array(text: str) -> list[str]:
+    matches = _ARRAY_ELEMENT_PATTERN.findall(text)
+    return [re.sub(r"\\(.)", r"\1", quoted + plain) for quoted, plain in matches if plain.upper() != "NULL"]
 
 
 def _format_literal(value: object) -> str:

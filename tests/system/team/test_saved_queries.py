@@ -1,0 +1,52 @@
+"""A saved query means what it means by itself, whatever query uses it."""
+
+import psycopg
+import pytest
+
+from tests.serving.gateway import DUCKDB_OPTIONS
+
+pytestmark = [pytest.mark.system, pytest.mark.slow]
+
+PIVOT_SQL = "{} sales ON region IN ('EMEA') USING count(*) GROUP BY amount"
+INPUT_FIRST_QUERIES = [
+    PIVOT_SQL.format("PIVOT"),
+    PIVOT_SQL.format("WITH unused AS (SELECT 1) PIVOT_WIDER"),
+    "UNPIVOT sales ON id, amount INTO NAME field VALUE number",
+    "SELECT column_name, count FROM (SUMMARIZE sales)",
+    "SELECT column_name FROM (DESCRIBE sales)",
+]
+
+
+@pytest.mark.parametrize("dialect", ["postgres", "duckdb"])
+def test_removed_column_is_not_taken_from_the_calling_query(shop, dialect):
+    queries = [
+        "SELECT count(*) FROM sales WHERE id IN (SELECT id FROM european)",
+        "SELECT count(*) FROM sales, LATERAL (SELECT id FROM european LIMIT 1) AS first_row",
+        "SELECT count(*) FROM sales JOIN european USING (id)",
+        "SELECT count(*) FROM nested",
+    ]
+    with shop.connect("engineer", options=f"-c crossfeed.dialect={dialect}") as engineer:
+        engineer.execute("CREATE MATERIALIZED VIEW clients AS SELECT id, region FROM shop.customers")
+        engineer.execute("CREATE VIEW european AS SELECT id FROM clients WHERE region = 'EMEA'")
+        engineer.execute("CREATE VIEW nested AS SELECT id FROM sales WHERE id IN (SELECT id FROM european)")
+        try:
+            assert [engineer.execute(sql).fetchone()[0] for sql in queries] == [9, 3000, 9, 9]
+            engineer.execute("CREATE OR REPLACE MATERIALIZED VIEW clients AS SELECT id FROM shop.customers")
+            for sql in queries:
+                with pytest.raises(psycopg.ProgrammingError, match="region"):
+                    engineer.execute(sql)
+        finally:
+            engineer.execute("DROP MATERIALIZED VIEW clients CASCADE")
+
+
+@pytest.mark.parametrize("sql", INPUT_FIRST_QUERIES)
+def test_input_without_from_is_recorded_and_cannot_be_shadowed(shop, sql):
+    shadowing_sql = "WITH sales AS (SELECT 1 AS id, 2 AS amount, 'EMEA' AS region, 3 AS other) FROM saved"
+    with shop.connect("engineer", options=DUCKDB_OPTIONS) as engineer:
+        expected = sorted(engineer.execute(sql).fetchall())
+        engineer.execute(f"CREATE OR REPLACE VIEW saved AS {sql}")
+        assert sorted(engineer.execute(shadowing_sql).fetchall()) == expected
+        assert shop.pipeline.read_views().catalog.applied.sql_views["saved"].view_names == ("sales",)
+
+        engineer.execute('CREATE OR REPLACE VIEW "all ""sales""" AS FROM sales')
+        assert sorted(engineer.execute(sql.replace("sales", '"all ""sales"""')).fetchall()) == expected
