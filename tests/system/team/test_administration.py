@@ -2,11 +2,11 @@
 
 import contextlib
 import json
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+import urllib3
 
 from tests.waiting import wait_until
 
@@ -94,8 +94,11 @@ def test_statements_are_counted_without_literals(shop):
 
 def test_status_page_and_metrics_have_shapes(shop):
     def read_page(path=""):
-        with urllib.request.urlopen(f"{page_url.rstrip('/')}/{path}") as response:
-            return response.read().decode()
+        response = urllib3.request(
+            "GET", page_url + path, headers=urllib3.make_headers(basic_auth="analyst:x")
+        )
+        assert response.status == 200
+        return response.data.decode()
 
     page_url = json.loads(shop.pipeline.run_command("status", "--json"))["page_url"]
     with shop.connect("crossfeed") as admin:
