@@ -5,6 +5,8 @@ import itertools
 import pytest
 
 from crossfeed.model.errors import ConfigError
+from crossfeed.monitoring.report import BuildStatus
+from crossfeed.monitoring.sampler import add_unreported_views
 from crossfeed.storage.records import ShardId
 from tests.catalog.support import StoredCatalog, build_create_statement, build_drop_statement
 from tests.cli.support import execute_sql
@@ -43,6 +45,9 @@ def test_inputs_that_one_migration_has_broken_are_corrected_in_any_order(catalog
         catalog.reconcile_sources(EAST, WEST)
     assert catalog.execute_statements(build_staging_statement(order[0], "cents")) == [None]
     assert "amount" in catalog.read_catalog().planning_errors["mart"]
+    fresh_build = BuildStatus("mart", 1, 1, "fresh", None, None, ())
+    statuses = add_unreported_views([fresh_build], catalog.read_catalog())
+    assert any(item.name == "mart" and "amount" in (item.error or "") for item in statuses)
     assert catalog.execute_statements(build_staging_statement(order[1], "cents")) == [None]
     assert catalog.read_catalog().planning_errors.keys() <= {"amounts"}
 

@@ -77,9 +77,10 @@ def describe_build(
 
 
 def add_unreported_views(builds: Iterable[BuildStatus], catalog: Catalog) -> tuple[BuildStatus, ...]:
-    """Return `builds`, and a status for each view of `catalog` that has none among them."""
-    builds, errors = tuple(builds), catalog.collect_unbuilt_views()
+    """Return `builds`, and a status for each view or planning error of `catalog` that they omit."""
+    builds, errors = tuple(builds), catalog.planning_errors
     names = catalog.list_defined_views() - {item.name for item in builds}
+    names |= errors.keys() - {item.name for item in builds if item.error}
     return builds + tuple(
         BuildStatus(name, 0, None, "backfilling" if name in errors else "loading", errors.get(name), None, ())
         for name in sorted(names)

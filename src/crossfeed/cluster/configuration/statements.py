@@ -6,10 +6,11 @@ catalog that it is about to replace. So neither another statement nor an apply c
 
 import asyncio
 import dataclasses
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from msgspec.structs import replace
 
+from crossfeed.catalog.digests import find_sql_digest
 from crossfeed.catalog.reconciliation import plan_build, reconcile_catalog
 from crossfeed.catalog.source_catalog import SourceCatalog
 from crossfeed.cluster.transport.messages import ViewsChanged
@@ -17,6 +18,7 @@ from crossfeed.config.definitions import select_file_views
 from crossfeed.config.pipeline import Config
 from crossfeed.config.sql_views import (
     CreateView,
+    DropViews,
     StatementError,
     ViewStatement,
     add_sql_views,
@@ -24,9 +26,11 @@ from crossfeed.config.sql_views import (
     list_inputs,
 )
 from crossfeed.model.errors import CrossfeedError, TransientError
+from crossfeed.planner.references import list_views
 from crossfeed.storage.records import Catalog, ViewSnapshot
 
 _REFUSED_STATE, _UNAVAILABLE_STATE, _BLOCKED_STATE = "42P17", "57P03", "55000"
+_SendOutcomes = Callable[[Sequence[ViewsChanged]], None]
 
 
 def decide_statements(
@@ -40,7 +44,9 @@ def decide_statements(
     try:
         if len(statements) == 1 or all(isinstance(statement, CreateView) for statement in statements):
             catalog = _plan_statements(config, pipeline_id, stored, statements)
-            return catalog, [_describe_outcome(catalog, statement) for statement in statements]
+            return catalog, [
+                _describe_outcome(stored.catalog, catalog, statement) for statement in statements
+            ]
     except CrossfeedError as error:
         if len(statements) == 1:
             state = _UNAVAILABLE_STATE if isinstance(error, TransientError) else _REFUSED_STATE
@@ -62,7 +68,9 @@ def _plan_statements(
     views = applied.sql_views
     for statement in statements:
         previous, views = views, apply_statement(views, select_file_views(config), statement)
-        if isinstance(statement, CreateView) and views != previous and not statement.view.is_materialized:
+        if isinstance(statement, DropViews):
+            _check_file_readers(add_sql_views(config, previous), previous.keys() - views.keys())
+        elif views != previous and not statement.view.is_materialized:
             inputs = (views[name] for name in list_inputs(views, [statement.name]) if name in views)
             if not statement.view.columns and any(item.reads_source for item in inputs):
                 # No gateway can run this query, so only the planner can check it.
@@ -76,9 +84,18 @@ def _plan_statements(
     return replace(catalog, applied=replace(applied, sql_views=views))
 
 
-def _describe_outcome(catalog: Catalog, statement: ViewStatement) -> ViewsChanged:
-    if not isinstance(statement, CreateView):
-        return ViewsChanged()
+def _check_file_readers(config: Config, dropped_names: Collection[str]) -> None:
+    """Raise if a view of the file reads one of `dropped_names`, since not even CASCADE may drop it."""
+    for name in (item for item in select_file_views(config) if find_sql_digest(config, item)):
+        if read_names := sorted(set(list_views(name, config.view_sql)).intersection(dropped_names)):
+            message = f"cannot drop {', '.join(read_names)}, which {name} in the configuration file reads"
+            raise StatementError(_REFUSED_STATE, message, "edit the file, and run `crossfeed apply`")
+
+
+def _describe_outcome(previous: Catalog, catalog: Catalog, statement: ViewStatement) -> ViewsChanged:
+    if isinstance(statement, DropViews):
+        dropped_builds = catalog.last_dropped_builds.items() - previous.last_dropped_builds.items()
+        return ViewsChanged(dropped_builds=dict(dropped_builds))
     if cause := catalog.collect_unbuilt_views().get(statement.name):
         hint = "It stays defined, and is published once the cause is gone."
         return ViewsChanged(
@@ -89,25 +106,42 @@ def _describe_outcome(catalog: Catalog, statement: ViewStatement) -> ViewsChange
 
 
 class StatementQueue:
-    """The statements that wait for the catalog's owner. Runs in the coordinator's event loop."""
+    """The statements that wait for the catalog's owner. Runs in the coordinator's event loop.
+
+    A statement can be withdrawn until it is claimed, which is after it has been planned. A lost connection
+    withdraws it too.
+    """
 
     def __init__(self) -> None:
         self.is_filled = asyncio.Event()
-        self._pending: list[tuple[ViewStatement, asyncio.Future[ViewsChanged]]] = []
+        self._pending: dict[str, tuple[ViewStatement, asyncio.Future[ViewsChanged]]] = {}
 
-    async def submit_statement(self, statement: ViewStatement) -> ViewsChanged:
-        self._pending.append((statement, outcome := asyncio.get_running_loop().create_future()))
+    async def submit_statement(self, statement_id: str, statement: ViewStatement) -> ViewsChanged:
+        outcome = asyncio.get_running_loop().create_future()
+        self._pending[statement_id] = (statement, outcome)
         self.is_filled.set()
         return await outcome
 
-    def take_statements(self) -> tuple[list[ViewStatement], Callable[[Sequence[ViewsChanged]], None]]:
-        """Also return the function that sends their outcomes."""
+    def withdraw_statement(self, statement_id: str) -> None:
+        if (entry := self._pending.get(statement_id)) and not entry[1].done():
+            entry[1].set_result(ViewsChanged(is_withdrawn=True))
+
+    def list_statements(self) -> dict[str, ViewStatement]:
+        """Return the pending statements by id, oldest first."""
+        self._pending = {key: entry for key, entry in self._pending.items() if not entry[1].done()}
+        self.is_filled.clear()
+        return {key: statement for key, (statement, _) in self._pending.items()}
+
+    def claim_statements(self, statement_ids: Collection[str]) -> _SendOutcomes | None:
+        """Return the function that sends their outcomes. If one is withdrawn, the others stay pending."""
 
         def send_outcomes(outcomes: Sequence[ViewsChanged]) -> None:
-            for (_, future), outcome in zip(pending, outcomes, strict=True):
+            for future, outcome in zip(futures, outcomes, strict=True):
                 if not future.done():
                     future.set_result(outcome)
 
-        pending, self._pending = self._pending, []
-        self.is_filled.clear()
-        return [statement for statement, _ in pending], send_outcomes
+        if any(self._pending[key][1].done() for key in statement_ids):
+            self.is_filled.set()
+            return None
+        futures = [self._pending.pop(key)[1] for key in statement_ids]
+        return send_outcomes

@@ -26,7 +26,7 @@ from crossfeed.catalog.reconciliation import (
 )
 from crossfeed.catalog.table_growth import find_outgrown_builds
 from crossfeed.cluster.configuration.reload import ConfigWatcher
-from crossfeed.cluster.configuration.statements import decide_statements
+from crossfeed.cluster.configuration.statements import StatementQueue, decide_statements
 from crossfeed.cluster.coordinator.builds.registry import Builds
 from crossfeed.cluster.coordinator.builds.upgrades import request_reload_repairs
 from crossfeed.cluster.runtime.node import RepeatedErrorLog, wait_for_event
@@ -112,14 +112,7 @@ class CatalogOwner:
                         await handle_change()
             if builds.membership.statements.is_filled.is_set():
                 async with builds.catalog_lock:
-                    statements, send_outcomes = builds.membership.statements.take_statements()
-                    arguments = (self._watcher.config, self._storage.pipeline_id, get_views(), statements)
-                    catalog, outcomes = await asyncio.to_thread(decide_statements, *arguments)
-                    if catalog != self.catalog:
-                        await asyncio.to_thread(self._record.write, catalog)
-                        self._watcher.adopt_definitions(catalog.applied)
-                        await handle_change()
-                    send_outcomes(outcomes)
+                    await self._apply_statements(builds.membership.statements, get_views(), handle_change)
             blocked_shards = [
                 key
                 for key, item in builds.membership.captures.items()
@@ -145,6 +138,20 @@ class CatalogOwner:
                 await asyncio.to_thread(self._record.write, pruned)
                 await handle_change()
             await wait_for_event(builds.membership.statements.is_filled, _POLL_INTERVAL)
+
+    async def _apply_statements(
+        self, queue: StatementQueue, views: ViewSnapshot, handle_change: Callable[[], Awaitable[None]]
+    ) -> None:
+        statements = queue.list_statements()
+        arguments = (self._watcher.config, self._storage.pipeline_id, views, list(statements.values()))
+        catalog, outcomes = await asyncio.to_thread(decide_statements, *arguments)
+        if (send_outcomes := queue.claim_statements(statements)) is None:
+            return
+        if catalog != self.catalog:
+            await asyncio.to_thread(self._record.write, catalog)
+            self._watcher.adopt_definitions(catalog.applied)
+            await handle_change()
+        send_outcomes(outcomes)
 
     def _has_new_phases(self, builds: Builds) -> bool:
         """Return whether the catalog or the phase of a view has changed since the last call."""

@@ -44,6 +44,7 @@ from crossfeed.cluster.transport.messages import (
     ReadClock,
     ReadHead,
     ViewReport,
+    WithdrawChange,
 )
 from crossfeed.model.addresses import Address
 from crossfeed.model.concurrency import map_in_threads
@@ -255,7 +256,9 @@ async def run_coordinator(
         elif isinstance(message, LookUpRows):
             return await membership.relay_lookup(message)
         elif isinstance(message, ChangeViews):
-            return await membership.statements.submit_statement(message.statement)
+            return await membership.statements.submit_statement(message.statement_id, message.statement)
+        elif isinstance(message, WithdrawChange):
+            membership.statements.withdraw_statement(message.statement_id)
         elif isinstance(message, ReadHead):
             return await membership.relay_head_request(message)
         elif isinstance(message, ReadClock):

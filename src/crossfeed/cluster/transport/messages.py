@@ -219,13 +219,25 @@ class ChangeViews(_Message, frozen=True):
     """A gateway's request to the coordinator."""
 
     statement: ViewStatement
+    statement_id: str
+
+
+class WithdrawChange(_Message, frozen=True):
+    """Follows the `ChangeViews` of a canceled statement, whose reply says whether it came in time."""
+
+    statement_id: str
 
 
 class ViewsChanged(_Message, frozen=True):
-    """The newest `build` of the view that was defined, or the SQLSTATE, message and hint of a refusal."""
+    """The newest `build` of the view that was defined, or the SQLSTATE, message and hint of a refusal.
+
+    `dropped_builds` has the newest build of each view that was dropped, by name.
+    """
 
     build: int | None = None
     error: tuple[str, str, str | None] | None = None
+    dropped_builds: dict[str, int] = {}
+    is_withdrawn: bool = False
 
 
 class ReadHead(_Message, frozen=True):
@@ -652,6 +664,7 @@ Message = (
     | LookUpRows
     | RowsFound
     | ChangeViews
+    | WithdrawChange
     | ViewsChanged
     | ReadHead
     | HeadRead

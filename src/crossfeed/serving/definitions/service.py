@@ -8,7 +8,7 @@ from functools import cached_property
 from typing import Any, NamedTuple
 
 from crossfeed.cluster.runtime.node import CoordinatorLink
-from crossfeed.cluster.transport.messages import ChangeViews, ViewsChanged
+from crossfeed.cluster.transport.messages import ChangeViews, Done, ViewsChanged, WithdrawChange
 from crossfeed.config.pipeline import Config
 from crossfeed.config.sql_views import SqlView
 from crossfeed.model.errors import TransientError
@@ -17,6 +17,7 @@ from crossfeed.serving.definitions.filter_changes import FilterGrants, GrantStor
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.records import read_catalog
 
+UNKNOWN_OUTCOME_HINT = "It may or may not have taken effect. Repeat it with OR REPLACE or IF EXISTS."
 _POLL_INTERVAL = 1.0
 
 
@@ -42,10 +43,18 @@ class RefreshDefinitions(NamedTuple):
     """A request, which returns once the reader has been sent the definitions that are stored now."""
 
 
-class ReadBuildError(NamedTuple):
-    """A request for what keeps a build from being published, or None."""
+class ReadBuildState(NamedTuple):
+    """A request for the `BuildState` of a view."""
 
-    build: int
+    view_name: str
+
+
+class BuildState(NamedTuple):
+    """The view's `newest_build`, if any, and the `error` that keeps it from being planned or published."""
+
+    newest_build: int | None
+    last_dropped_build: int
+    error: str | None
 
 
 class DefinitionService:
@@ -79,8 +88,10 @@ class DefinitionService:
                 return self._change_views(message)
             case RefreshDefinitions():
                 return self._refresh_definitions()
-            case ReadBuildError(build):
-                return asyncio.to_thread(self._read_build_error, build)
+            case WithdrawChange():
+                return self._link.request(message, Done)
+            case ReadBuildState(view_name):
+                return asyncio.to_thread(self._read_build_state, view_name)
         return None
 
     async def _change_views(self, request: ChangeViews) -> ViewsChanged:
@@ -88,8 +99,9 @@ class DefinitionService:
             outcome = await self._link.request(request, ViewsChanged)
             await self._refresh_definitions()
         except TransientError as error:
-            hint = "It may or may not have taken effect. Repeat it with OR REPLACE or IF EXISTS."
-            raise TransientError(f"the statement has no outcome: {error.message}", hint) from None
+            raise TransientError(
+                f"the statement has no outcome: {error.message}", UNKNOWN_OUTCOME_HINT
+            ) from None
         return outcome
 
     async def _refresh_definitions(self) -> None:
@@ -115,7 +127,12 @@ class DefinitionService:
         grants = self._grant_store.update_grants(config, catalog)
         return StoredDefinitions(applied.sql_views, tuple(views), group_names, grants)
 
-    def _read_build_error(self, build: int) -> str | None:
-        entry = self._metadata.get(STATUS_KEY)
+    def _read_build_state(self, view_name: str) -> BuildState:
+        catalog, entry = read_catalog(self._metadata), self._metadata.get(STATUS_KEY)
+        build = max(
+            (item.build for item in catalog.list_active_builds() if item.name == view_name), default=None
+        )
         views = decode_status(entry.value).views if entry else ()
-        return next((view.error for view in views if view.build == build), None)
+        error = next((view.error for view in views if view.build == build), None)
+        last_dropped_build = catalog.last_dropped_builds.get(view_name, 0)
+        return BuildState(build, last_dropped_build, catalog.planning_errors.get(view_name, error))

@@ -1,22 +1,19 @@
 """One session's CREATE and DROP statements, and its use of saved queries."""
 
-import time
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import replace
 from typing import Any, TypeVar
 
 import msgspec
 
-from crossfeed.cluster.transport.messages import ChangeViews
 from crossfeed.config.sql_views import CreateView, DropViews, SqlView, SqlViews, ViewStatement
-from crossfeed.model.errors import TransientError
 from crossfeed.planner.table_names import list_table_names
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.definitions.saved_queries import expand_saved_queries, find_name, mentions_saved_query
-from crossfeed.serving.definitions.service import ReadBuildError, RefreshDefinitions
+from crossfeed.serving.definitions.service import RefreshDefinitions
 from crossfeed.serving.errors import SqlError, SqlState, limit_nesting
+from crossfeed.serving.sessions.view_changes import apply_view_change
 from crossfeed.serving.sql.commands import Query
 from crossfeed.serving.sql.definition_syntax import DefineView
 from crossfeed.serving.sql.lexer import Token, join_tokens
@@ -27,8 +24,6 @@ from crossfeed.serving.store.view_state import SnapshotScope
 from crossfeed.serving.wire.pg_types import ResultColumn
 from crossfeed.serving.wire.startup import Login
 
-_POLL_INTERVAL, _ERROR_CHECK_INTERVAL = 0.02, 1.0
-_MAX_ERROR_CHECK_COUNT = 10  # A restart of a worker or of capture is an error too, but a short one.
 _CATALOG_SCHEMAS = (STATUS_SCHEMA, "pg_catalog", "information_schema")
 
 ResultT = TypeVar("ResultT")
@@ -89,14 +84,7 @@ class SessionDefinitions:
             statement = CreateView(command.name, view, command.replaces, command.skips_existing)
         else:
             statement = command
-        old_views = self._context.definitions.sql_views
-        outcome = self._ask_writer(ChangeViews(statement))
-        if outcome.error:
-            raise SqlError(*outcome.error)
-        if isinstance(command, DropViews):
-            self._wait_for_removal(old_views)
-        elif outcome.build is not None:
-            self._wait_for_build(command.name, outcome.build)
+        apply_view_change(self._context, self._cancellation, statement)
         verb = "CREATE" if isinstance(command, DefineView) else "DROP"
         return f"{verb} {'MATERIALIZED VIEW' if command.is_materialized else 'VIEW'}"
 
@@ -158,41 +146,6 @@ class SessionDefinitions:
         return msgspec.structs.replace(
             view, columns=tuple((column.name, _get_duckdb_type(column)) for column in columns)
         )
-
-    def _wait_for_build(self, name: str, build: int) -> None:
-        error_count, check_at = 0, time.monotonic() + _ERROR_CHECK_INTERVAL
-        while True:
-            state = (views := self._context.database.get_latest_views()).get(name)
-            snapshot_id = state.status.snapshot_id if state and state.is_published else None
-            if snapshot_id and snapshot_id.build >= build:
-                with suppress(TransientError):
-                    self._context.cover_snapshot(views)
-                    return
-            definitions = self._context.definitions
-            if name not in definitions.sql_views and name not in definitions.file_names:
-                raise SqlError(SqlState.UNDEFINED_TABLE, f'view "{name}" was dropped during its backfill')
-            if time.monotonic() > check_at:
-                cause, check_at = None, time.monotonic() + _ERROR_CHECK_INTERVAL
-                with suppress(SqlError):
-                    cause = self._ask_writer(ReadBuildError(build))
-                if (error_count := error_count + 1 if cause else 0) >= _MAX_ERROR_CHECK_COUNT:
-                    raise SqlError(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        f'view "{name}" cannot be published: {cause}',
-                        "It stays defined, and is published once the cause is gone.",
-                    )
-            self._sleep()
-
-    def _wait_for_removal(self, old_views: SqlViews) -> None:
-        def list_dropped_names() -> set[str]:
-            return old_views.keys() - self._context.definitions.sql_views.keys()
-
-        while not list_dropped_names().isdisjoint(self._context.database.get_latest_views()):
-            self._sleep()
-
-    def _sleep(self) -> None:
-        with self._cancellation.allow_interrupt(lambda: None):
-            time.sleep(_POLL_INTERVAL)
 
 
 def _needs_source(view: SqlView, views: SqlViews) -> bool:
