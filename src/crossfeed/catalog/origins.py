@@ -5,7 +5,6 @@ from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
-from crossfeed.catalog.corrected_tables import assign_min_scan_builds
 from crossfeed.catalog.damaged_builds import is_frozen_as_damaged
 from crossfeed.catalog.digests import compute_column_digests, update_digests
 from crossfeed.config.pipeline import Config
@@ -66,8 +65,6 @@ def _choose_origin_builds(
 def add_origin_builds(
     config: Config, definition: ViewDefinition, existing: Collection[ViewDefinition], stored: ViewSnapshot
 ) -> ViewDefinition:
-    if definition.min_scan_builds is None:
-        definition = assign_min_scan_builds(config, definition, existing, stored.catalog)
     if definition.name in stored.catalog.reloaded_views:
         return definition
     served = {item.name: item for item in existing if stored.is_published(item.build)}

@@ -9,6 +9,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from crossfeed.catalog.altered_tables import freeze_altered_builds, freeze_build, narrow_shared_mirrors
+from crossfeed.catalog.corrected_tables import assign_min_scan_builds
 from crossfeed.catalog.default_groups import choose_default_groups
 from crossfeed.catalog.digests import (
     compute_sql_digest,
@@ -286,6 +287,7 @@ class _Reconciliation:
     def _add_build(self, definition: ViewDefinition) -> None:
         self._sources.check_prerequisites([definition])
         definition = isolate_successor(definition, self._definitions)
+        definition = assign_min_scan_builds(self._config, definition, self._definitions, self._stored.catalog)
         definition = add_origin_builds(self._config, definition, self._definitions, self._stored)
         self._added[definition.name] = estimate_build(self._config, definition, self._sources)
         self._next_build += 1

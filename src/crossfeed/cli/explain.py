@@ -3,6 +3,7 @@
 import textwrap
 from contextlib import suppress
 
+from crossfeed.catalog.corrected_tables import assign_min_scan_builds
 from crossfeed.catalog.digests import compute_sql_digest, find_reconfigured_mirrors
 from crossfeed.catalog.origins import add_origin_builds, choose_origins
 from crossfeed.catalog.reconciliation import estimate_build, plan_build
@@ -30,7 +31,8 @@ def resolve_definition(config: Config, name: str, catalog: Catalog, sources: Sou
         is_unchanged = (stored.name, stored.sql_digest) == (name, sql_digest) and not stored.is_frozen
         if is_unchanged and not find_reconfigured_mirrors(config, stored):
             return stored
-    return plan_build(config, name, catalog.next_build, sources)
+    definition = plan_build(config, name, catalog.next_build, sources)
+    return assign_min_scan_builds(config, definition, catalog.list_builds(), catalog)
 
 
 def describe_origin(definition: ViewDefinition, catalog: Catalog) -> str:
