@@ -37,12 +37,16 @@ class Dataflow:
     """The state of a group's `plans` for `ranges[range_index]`. For use by one thread at a time.
 
     Steps form versions, whose numbers rise. Any number of versions can be rolled back until their commit.
+
+    Attributes:
+        failed_view_names: The views that need the operator which has raised in the last step, if one has.
     """
 
     def __init__(self, plans: Sequence[Plan], ranges: Sequence[PartitionRange], range_index: int) -> None:
         self.layouts: dict[str, RelationLayout] = {}
         self.relations: dict[str, Relation] = {}
         self.operators: dict[str, Operator] = {}
+        self.failed_view_names: tuple[str, ...] = ()
         self._range = ranges[range_index]
         self._router = Router(ranges, range_index)
         self._evaluator = ExpressionEvaluator()
@@ -106,7 +110,7 @@ class Dataflow:
         range stores go to `write_delta` in parts of bounded size, or else are all in the result.
         The result of `stage_inputs` may replace the `inputs`, in all ranges or in none.
         """
-        self._last_version = None
+        self._last_version, self.failed_view_names = None, ()
         parts: dict[str, list[Delta]] = defaultdict(list)
         write_delta = write_delta or (
             lambda name, delta: parts[name].append(Delta(delta.deleted, delta.inserted))
@@ -199,10 +203,12 @@ class Dataflow:
                 results[name] = stop.value
                 sorter.done(name)
                 continue
-            except DataError as error:
-                error.output_names = tuple(
+            except Exception as error:
+                self.failed_view_names = tuple(
                     key for key, names in self._operator_names.items() if name in names
                 )
+                if isinstance(error, DataError):
+                    error.output_names = self.failed_view_names
                 raise
             if isinstance(request, Lookups):
                 replies[name] = yield request

@@ -6,9 +6,10 @@ import pytest
 from crossfeed.cluster.transport.messages import Attempt, ReplicaId, RunStep
 from crossfeed.cluster.worker.replica import Replica
 from crossfeed.columnar.hash_index import HashIndex
+from crossfeed.engine.mirrors.resolve import MirrorResolver
 from crossfeed.engine.step import Step
 from crossfeed.model.changes import Changes
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import DataError, TransientError
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.schema import TableDescription
 from crossfeed.planner.planner import plan_view
@@ -120,6 +121,30 @@ def test_error_in_the_middle_of_an_insert_leaves_no_row(tmp_path, monkeypatch):
     driver.run_version(replica, [{1: 1, 2: 1}])
     driver.run_version(replica, [{1: 2, 2: 2}])
     assert driver.read_view() == [(1, 2), (2, 2)]
+
+
+@pytest.mark.parametrize(("success_count", "expected_type"), [(0, DataError), (3, MemoryError)])
+def test_internal_error_that_repeats_names_the_views_of_its_operator(
+    tmp_path, monkeypatch, success_count, expected_type
+):
+    driver = Driver(tmp_path)
+    replica = driver.create_replica()
+
+    def raise_memory_error(*arguments):
+        raise MemoryError("3 GB")
+
+    def run_failing_version():
+        with monkeypatch.context() as patch:
+            patch.setattr(MirrorResolver, "apply_changes", raise_memory_error)
+            driver.run_version(replica, [{1: 1}])
+
+    with pytest.raises(MemoryError):
+        run_failing_version()
+    for value in range(success_count):
+        driver.run_version(replica, [{2: value}])
+    with pytest.raises(expected_type, match="3 GB") as raised:
+        run_failing_version()
+    assert expected_type is MemoryError or raised.value.output_names == (PLAN.view.name,)
 
 
 def test_version_succeeds_once_the_cache_has_disk_space_again(tmp_path):

@@ -142,6 +142,40 @@ def test_step_fails_without_its_staged_inputs(tmp_path):
     run_test(tmp_path, 2, run_steps)
 
 
+@pytest.mark.parametrize("is_synchronized", [False, True])
+def test_step_that_arrives_after_its_retry_is_refused(tmp_path, is_synchronized):
+    async def run_steps(coordinator):
+        await coordinator.commit_version(coordinator.write_reads({1: 1}))
+        base, step = coordinator.manifest.head, Step(1, False, True)
+        target = ManifestRef(base.sequence + 1, "abandoned")
+        for value in (2, 3):
+            await coordinator.commit_version(coordinator.write_reads({1: value}))
+        if is_synchronized:
+            await coordinator.synchronize_replicas()
+        with pytest.raises(TransientError, match="abandoned attempt"):
+            await coordinator.request_all(
+                lambda key: RunStep(key, Attempt(1, 3), 0, base, target, coordinator._peers, step, []),
+                StepDone,
+            )
+        await coordinator.commit_version(coordinator.write_reads({2: 3}))
+        assert coordinator.read_view() == {3: 2}
+
+    run_test(tmp_path, 2, run_steps)
+
+
+def test_attempts_may_go_back_after_a_synchronization(tmp_path):
+    """As they do after a restore of the metadata."""
+
+    async def run_steps(coordinator):
+        await coordinator.commit_version(coordinator.write_reads({1: 1}))
+        coordinator._attempts = (Attempt(0, number) for number in itertools.count(5))
+        await coordinator.synchronize_replicas()
+        await coordinator.commit_version(coordinator.write_reads({2: 1}))
+        assert coordinator.read_view() == {1: 2}
+
+    run_test(tmp_path, 2, run_steps)
+
+
 def test_flush_fails_unless_the_objects_were_written(tmp_path):
     def refuse_write(name, data):
         raise TransientError("the store is down")

@@ -1,6 +1,8 @@
 """A dataflow, tied to the stored versions of its group."""
 
 import dataclasses
+import logging
+import math
 from collections import defaultdict
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import contextmanager
@@ -26,7 +28,7 @@ from crossfeed.engine.distribution.routing import Channel, Received, Round
 from crossfeed.model.changes import Changes, add_null_columns, concatenate_changes
 from crossfeed.model.concurrency import prefetch_items
 from crossfeed.model.deltas import Delta
-from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, TransientError
+from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, DataError, TransientError
 from crossfeed.model.partitions import split_partitions
 from crossfeed.model.plan import Plan
 from crossfeed.model.row_errors import NO_ERRORS
@@ -34,6 +36,10 @@ from crossfeed.model.spans import record_wait
 from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, group_by_relation, prefetch_layers
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
+
+_MAX_REPETITION_DISTANCE = 2
+"""The attempts after an internal error within which another one counts as its repetition."""
+_logger = logging.getLogger(__name__)
 
 
 def _skip_pause() -> None:
@@ -66,6 +72,8 @@ class Replica:
         self._versions = [ManifestRef()]  # Those that the dataflow can return to, oldest first.
         self._open_version: ManifestRef | None = None  # Its steps so far have succeeded, and more may follow.
         self._probe_prefix: str | None = None
+        self._attempts_since_error = math.inf
+        self._failed_view_names: tuple[str, ...] = ()
         self.has_run_last_version = False
 
     def synchronize(
@@ -95,7 +103,12 @@ class Replica:
 
         With `unwritten`, the last object is added to that, for the caller to pass to `write_objects`.
         """
-        with self._clear_after_internal_error(), self._probe_after_error(request.attempt):
+        self._attempts_since_error += request.step_index == 0
+        with (
+            self._report_repeated_error(),
+            self._clear_after_internal_error(),
+            self._probe_after_error(request.attempt),
+        ):
             return (yield from self._run_rounds(request, staged, unwritten))
 
     def stage_inputs(self, request: StageInputs) -> Generator[Round, Any, Received]:
@@ -130,12 +143,33 @@ class Replica:
             self._probe_prefix = None
 
     @contextmanager
+    def _report_repeated_error(self) -> Iterator[None]:
+        """An internal error that a reload has not cured depends on the rows, so it stops only their views."""
+        try:
+            yield
+        except CrossfeedError:
+            raise
+        except Exception as error:
+            is_repeated, self._attempts_since_error = (
+                self._attempts_since_error <= _MAX_REPETITION_DISTANCE,
+                0,
+            )
+            if not is_repeated:
+                raise
+            _logger.exception("a step has failed again")
+            cause = f"{type(error).__name__}: {error}".splitlines()[0]
+            raise DataError(
+                f"a worker cannot compute a step: {cause}", None, self._failed_view_names
+            ) from None
+
+    @contextmanager
     def _clear_after_internal_error(self) -> Iterator[None]:
         """An error such as `MemoryError` can leave added slots unrecorded, which no rollback would undo."""
         try:
             yield
         except Exception as error:
             if isinstance(error, CacheCorruptionError) or not isinstance(error, CrossfeedError):
+                self._failed_view_names = self._dataflow.failed_view_names
                 self._clear()
             raise
 

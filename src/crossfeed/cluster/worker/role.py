@@ -48,6 +48,7 @@ from crossfeed.model.concurrency import map_concurrently
 from crossfeed.model.errors import LocalDiskError, TransientError
 from crossfeed.model.spans import record_span, record_wait
 from crossfeed.storage.layers import bundle_layers
+from crossfeed.storage.manifest import ManifestRef
 
 RequestT = TypeVar("RequestT")
 ResultT = TypeVar("ResultT")
@@ -82,6 +83,7 @@ class _HostedReplica:
         self.writes: dict[Attempt, list[asyncio.Task[None]]] = {}
         self._executor = ThreadPoolExecutor(1)
         self._request_task: asyncio.Task[Any] | None = None
+        self._last_attempt, self._min_sequence = Attempt(0, 0), 0
         self._activity = ReplicaActivity(0.0)
         self._call_timer: _DelayTimer | None = None
 
@@ -94,6 +96,16 @@ class _HostedReplica:
             self._activity.busy_seconds + elapsed_seconds,
             cpu_seconds=self._activity.cpu_seconds + cpu_seconds,
         )
+
+    def reset_fence(self, head: ManifestRef) -> None:
+        """Attempts and sequences can go back after a restore, but every coordinator synchronizes first."""
+        self._last_attempt, self._min_sequence = Attempt(0, 0), head.sequence
+
+    def check_fence(self, request: RunStep) -> None:
+        """A forwarded step can arrive after its retry. It would cancel that, and load an older manifest."""
+        if request.attempt < self._last_attempt or request.base.sequence < self._min_sequence:
+            raise TransientError("the step belongs to an abandoned attempt")
+        self._last_attempt = request.attempt
 
     def supersede_request(self) -> None:
         """Make the calling request the replica's only one."""
@@ -219,6 +231,7 @@ class Worker:
             replica = Replica(request.replica_id, (), self._node.storage.objects, self._segments)
             self._replicas[request.replica_id] = _HostedReplica(replica)
         hosted = self._replicas[request.replica_id]
+        hosted.reset_fence(request.head)
         hosted.supersede_request()
         self._discard_stagings(hosted, request.replica_id)
         synchronize = functools.partial(
@@ -304,6 +317,7 @@ class Worker:
 
     async def _run_rounds(self, coordinator: Connection, request: RunStep) -> StepDone:
         hosted = self._get_replica(request.replica_id)
+        hosted.check_fence(request)
         hosted.supersede_request()
         unwritten: dict[str, bytes] | None = {} if request.defers_writes else None
         rounds = hosted.replica.run_step(request, await self._take_staged_rows(hosted, request), unwritten)
