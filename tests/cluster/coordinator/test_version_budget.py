@@ -96,7 +96,7 @@ def test_backlog_whose_versions_have_a_high_fixed_cost_ends_within_the_promise(s
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize(("fixed_seconds", "backlog_seconds"), [(3, 3), (6, 6)])
+@pytest.mark.parametrize(("fixed_seconds", "backlog_seconds"), [(3, 3), (6, 6), (9, 10), (13, 15)])
 def test_backlog_whose_fixed_cost_rises_ends_within_the_promise(seed, fixed_seconds, backlog_seconds):
     group = Group(3, 1, 60e6 / backlog_seconds, 0.001, 0.05, fixed_seconds, is_rising=True)
     assert group.measure_lags(seed, backlog_seconds, backlog_seconds / 19)["tms"] < 60

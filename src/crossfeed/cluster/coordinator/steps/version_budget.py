@@ -10,6 +10,8 @@ Nothing here reads a clock or a store. A byte's cost depends on the views, so it
 - If a backlog's versions have a high fixed cost, smaller ones would only drain it more slowly. The target is
   then the multiple of that cost with which the backlog ends by its deadline. After that the target keeps
   rising, so every backlog drains that unlimited versions would drain.
+- If even a version of one or two spans is far over the target, no share can meet it. The share then only
+  grows, and as fast as it may while the backlog is late.
 """
 
 import heapq
@@ -25,6 +27,7 @@ _TARGET_SECONDS = 2.5
 _FIRST_SHARE_PER_RANGE, _MAX_FIRST_SHARE = 256 << 10, 4 << 20
 _MIN_SHARE_FACTOR, _MAX_SHARE_GROWTH = 1 / 16, 4
 _GROWTH_VERSION_COUNT = 3
+_FEW_SPAN_COUNT, _UNREACHABLE_SECONDS = 2, 3.5
 _SAMPLE_COUNT, _MIN_SAMPLE_RATIO = 4, 2
 _RATE_MARGIN = 1.5
 _HALF_LIFE_SECONDS = 20.0
@@ -73,6 +76,7 @@ class _SourceBudget:
         deadline: Set while the source has a backlog.
         samples: The size and the seconds of the latest versions with a share, the last at `sampled_at`.
         slope: The seconds per byte, from the latest samples whose sizes differed enough. 0 if unknown.
+        is_target_unreachable: Every version since one with few spans has been far over the target.
     """
 
     rate: float = 0.0
@@ -82,6 +86,7 @@ class _SourceBudget:
     sampled_at: float = 0.0
     samples: deque[tuple[int, float]] = field(default_factory=lambda: deque(maxlen=_SAMPLE_COUNT))
     slope: float = 0.0
+    is_target_unreachable: bool = False
 
     def get_share_factor(self, now: float) -> float:
         """The next backlog may have other tables and operations, so the share returns to the first one."""
@@ -139,8 +144,25 @@ class _Choice:
     first_share: int
     sizes: Counter[ShardId]
     pending_sizes: Counter[str]
+    span_counts: Counter[str]
     unfinished_shards: frozenset[ShardId]
     deferred_sources: frozenset[str]
+
+
+def _update_share(
+    source: _SourceBudget, choice: _Choice, name: str, size: int, seconds: float, usual_seconds: float
+) -> None:
+    """The version of `choice` has read `size` bytes of the backlog of the source `name`, in `seconds`."""
+    unread_size, now = choice.pending_sizes[name] - size, choice.chosen_at + seconds
+    source.add_sample(size, seconds, now)
+    source.is_target_unreachable |= choice.span_counts[name] <= _FEW_SPAN_COUNT
+    source.is_target_unreachable &= seconds > _UNREACHABLE_SECONDS
+    read_factor, previous_factor = size / choice.first_share, source.share_factor
+    source.adjust_share(read_factor, seconds, source.get_target_seconds(unread_size, usual_seconds, now))
+    if source.is_target_unreachable:
+        is_late = now + seconds * (1 + unread_size / size) > (source.deadline or now)
+        min_factor = read_factor * _MAX_SHARE_GROWTH if is_late else previous_factor
+        source.share_factor = max(source.share_factor, min_factor)
 
 
 class VersionBudget:
@@ -171,7 +193,7 @@ class VersionBudget:
         for cursor, log in logs.items():
             logs_by_source[cursor.shard_id.source][cursor] = log
         ends, sizes, pending_sizes = dict[LogCursor, int](), Counter[ShardId](), Counter[str]()
-        first_share = _get_first_share(range_count)
+        first_share, span_counts = _get_first_share(range_count), Counter[str]()
         for name, source_logs in logs_by_source.items():
             source, is_deferred = self._sources[name], name in deferred_sources
             source.share_factor, source.measured_at = source.get_share_factor(now), now
@@ -183,11 +205,14 @@ class VersionBudget:
             for cursor, count in self._count_spans(source_logs, size_limit, is_deferred).items():
                 spans, is_complete, _ = source_logs[cursor]
                 sizes[cursor.shard_id] += sum(span.size for span in spans[:count])
+                span_counts[name] += count
                 pending_sizes[name] += sum(span.size for span in spans)
                 if count < len(spans) or not is_complete:
                     ends[cursor] = spans[count - 1].end_sequence if count else cursor.sequence
         unfinished_shards = frozenset(cursor.shard_id for cursor in ends)
-        self._choice = _Choice(now, first_share, sizes, pending_sizes, unfinished_shards, deferred_sources)
+        self._choice = _Choice(
+            now, first_share, sizes, pending_sizes, span_counts, unfinished_shards, deferred_sources
+        )
         self._ends = ends
         return ends
 
@@ -205,10 +230,7 @@ class VersionBudget:
             if name in unfinished_sources:
                 source.deadline = source.deadline or choice.chosen_at + _DEADLINE_SECONDS
                 if size and seconds and name not in choice.deferred_sources:
-                    unread_size, now = choice.pending_sizes[name] - size, choice.chosen_at + seconds
-                    source.add_sample(size, seconds, now)
-                    target = source.get_target_seconds(unread_size, usual_seconds, now)
-                    source.adjust_share(size / choice.first_share, seconds, target)
+                    _update_share(source, choice, name, size, seconds, usual_seconds)
                 continue
             if source.deadline is None and interval:
                 # One large transaction is no usual traffic.
@@ -217,7 +239,7 @@ class VersionBudget:
             source.deadline = None
             if choice.chosen_at - source.sampled_at > _HALF_LIFE_SECONDS:
                 source.samples.clear()
-                source.slope = 0.0
+                source.slope, source.is_target_unreachable = 0.0, False
         has_share = bool(unfinished_sources - choice.deferred_sources)
         self._was_long = has_share and seconds > max(_MIN_LONG_SECONDS, _LONG_FACTOR * usual_seconds)
         if seconds and not has_share:
