@@ -11,6 +11,8 @@ Freshness = Literal["fresh", "lagging", "stale"]
 MAX_LAG_SECONDS = 60.0
 LAGGING_THRESHOLD = 10.0
 """The lag, in seconds, above which a source is `lagging`."""
+MAX_CLOCK_ERROR = 1.0
+"""The seconds by which two nodes' estimates of the coordinator's clock may differ."""
 LOADING_MESSAGE = "its rows are being loaded"
 """The `ViewStatus.message` of a view that is published, but that a node does not serve yet."""
 

@@ -133,3 +133,30 @@ def test_head_of_the_former_primary_is_not_sufficient_after_a_failover(stack, tm
         with pytest.raises(TransientError):
             replica.session.fetch_head()
             replica.session.is_head_sufficient()
+
+
+@pytest.mark.parametrize("has_replica", [True, False])
+def test_url_that_leads_to_another_server_ends_the_session(stack, tmp_path, monkeypatch, has_replica):
+    """As after a change in DNS, the established connections stay on the first server."""
+    primary, successor = (stack.enter_context(build_server(tmp_path / name)) for name in "ab")
+    if has_replica:
+        run_commands(connect(primary), "CONFIG SET repl-diskless-sync-delay 0; HSET tier:1 points 1")
+        run_commands(connect(successor), f"REPLICAOF 127.0.0.1 {primary.port}")
+        wait_until(lambda: connect(successor).exists("tier:1"))
+    with start_replica(primary.url) as replica:
+        replica.catch_up()
+        assert replica.session.is_head_sufficient()
+        run_commands(connect(successor), "REPLICAOF NO ONE")
+        wait_until(lambda: connect(primary).info("replication")["connected_slaves"] == 1)
+        connect_socket = topology.Connection.__init__
+
+        def connect_to_successor(self, context, address, *arguments):
+            connect_socket(self, context, address._replace(port=successor.port), *arguments)
+
+        monkeypatch.setattr(topology.Connection, "__init__", connect_to_successor)
+        with pytest.raises(TransientError, match="now leads to another server"):
+            # A missing replica is a reason to look at once.
+            wait_until(
+                lambda: (replica.session.fetch_head(), replica.session.is_head_sufficient()) and has_replica,
+                timeout=20,
+            )

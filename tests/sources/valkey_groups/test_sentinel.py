@@ -263,6 +263,5 @@ def test_isolated_sentinel_does_not_confirm_a_primary_that_has_lost_a_replica(se
         standby.kill()  # To the primary and the Sentinel, it may be a primary beyond a network partition.
         with pytest.raises(TransientError, match="may have been replaced"):
             replica.read_until(lambda: not replica.session.fetch_head(), timeout=20)
-        replica.reopen()
         with pytest.raises(TransientError, match="may have been replaced"):
-            replica.session.fetch_head()
+            replica.reopen()

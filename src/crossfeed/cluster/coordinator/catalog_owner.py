@@ -24,6 +24,7 @@ from crossfeed.catalog.reconciliation import (
     prune_catalog,
     reconcile_catalog,
 )
+from crossfeed.catalog.saved_inputs import complete_saved_inputs
 from crossfeed.catalog.table_growth import find_outgrown_builds
 from crossfeed.cluster.configuration.reload import ConfigWatcher
 from crossfeed.cluster.configuration.statements import StatementQueue, decide_statements
@@ -66,7 +67,7 @@ class CatalogOwner:
         request_reload_repairs(config, storage.metadata, views)
         catalog = complete_min_scan_builds(assign_position_scopes(views.catalog, config))
         catalog = catalog.replace_builds(assign_input_digests(catalog.list_builds(), config))
-        if (catalog := add_stored_views(catalog)) != views.catalog:
+        if (catalog := complete_saved_inputs(add_stored_views(catalog))) != views.catalog:
             self._record.write(catalog)  # After an upgrade. A pending build must not open without its scopes.
         self._checked_phases: object = None
         self._first_request = self._create_first_request()

@@ -10,7 +10,13 @@ import msgspec
 from msgspec.structs import replace
 
 from crossfeed.model.row_errors import ViewErrors
-from crossfeed.model.status import LAGGING_THRESHOLD, LOADING_MESSAGE, ViewStatus, compute_lag
+from crossfeed.model.status import (
+    LAGGING_THRESHOLD,
+    LOADING_MESSAGE,
+    MAX_CLOCK_ERROR,
+    ViewStatus,
+    compute_lag,
+)
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.store.view_state import ViewState, ViewStates
 from crossfeed.serving.wire.startup import Login
@@ -90,6 +96,9 @@ def build_staleness_warnings(status: ViewStatus, now: float) -> Iterator[str]:
 
 def encode_status_variable(views: ViewStates, now: float) -> str:
     """Return the JSON behind the tables of the `crossfeed` schema. An infinite `now` becomes null."""
+    shards = (shard for state in views.values() for shard in state.status.shards)
+    if any(shard.complete_at > now + MAX_CLOCK_ERROR for shard in shards):
+        now = math.inf  # The coordinator's clock was set forward after this node's last sample of it.
     # The pipeline's clock stays ahead of a Unix time that has been set back.
     clock_offset = max(round(now - time.time()), 0) if math.isfinite(now) else 0
     rows = [

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -30,6 +31,7 @@ CURRENT_REPLICA_LAG_SECONDS = 1
 """A replica acknowledges once a second. One that is later may have been promoted."""
 _MAX_REPLICA_LAG_SECONDS = 5
 _PROBE_TIMEOUT_SECONDS = 2.0
+_URL_CHECK_INTERVAL_SECONDS = 5.0
 
 
 class ServerGroup(ABC):
@@ -183,6 +185,7 @@ class SingleServer(ServerGroup):
         self._is_primary_confirmed = bool(self._sentinel_primary and self._sentinel_primary.is_confirmed)
         self._replica_count = self._sentinel_primary.replica_count if self._sentinel_primary else 0
         self._is_replica_missing = False
+        self._url_check_at = time.monotonic() + _URL_CHECK_INTERVAL_SECONDS
         self._sentinel_executor = ThreadPoolExecutor(1, "sentinel")
         self._sentinel_answer: Future[SentinelPrimary] | None = None
         self._resources.callback(self._sentinel_executor.shutdown, wait=False)
@@ -231,9 +234,13 @@ class SingleServer(ServerGroup):
         return (self._generation, self._upstream.fetch_head_offset(info))
 
     def confirm_head(self) -> bool:
-        """`fetch_head` uses the Sentinels' previous answer, which can precede a replica's promotion."""
+        """A missing replica may have been promoted since the URL or the Sentinels were last asked."""
         count = count_replicas(self._follower.info, CURRENT_REPLICA_LAG_SECONDS)
-        if self._url.sentinel_service and count < self._replica_count:
+        if not self._url.sentinel_service:
+            self._replica_count = max(self._replica_count, count)
+            if count < self._replica_count or time.monotonic() >= self._url_check_at:
+                self._check_url()
+        elif count < self._replica_count:
             try:
                 answer = find_sentinel_primary(self._context, self._url, self._sentinel_primary)
             except CrossfeedError:
@@ -288,6 +295,20 @@ class SingleServer(ServerGroup):
             self._sentinel_primary,
             checks_isolation=checks_isolation,
         )
+
+    def _check_url(self) -> None:
+        """A host name or a proxy can move, while established connections stay on the former server."""
+        self._url_check_at = time.monotonic() + _URL_CHECK_INTERVAL_SECONDS
+        address, login = self._client.connection.address, self._url.login
+        try:
+            with contextlib.closing(Client(self._context, address, login, _PROBE_TIMEOUT_SECONDS)) as client:
+                replication_id = client.fetch_info("replication")["master_replid"]
+        except CrossfeedError:  # The established connection shows whether the server works.
+            return
+        if replication_id != self._follower.stream.replication_id:
+            raise TransientError(
+                f"{client.connection.label} now leads to another server, as after a failover."
+            )
 
     def _check_answer(self, primary: SentinelPrimary) -> None:
         if primary.address != self._client.connection.address:

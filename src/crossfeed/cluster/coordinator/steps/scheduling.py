@@ -29,6 +29,7 @@ from crossfeed.cluster.coordinator.steps.version_budget import LogCursor
 from crossfeed.engine.distribution.routing import Channel
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import LogOffset, Position
+from crossfeed.model.status import MAX_CLOCK_ERROR
 from crossfeed.planner.access import sort_mirrors_for_load
 from crossfeed.sources.log_batch import list_pair_keys
 from crossfeed.storage.records import (
@@ -47,7 +48,6 @@ Read = tuple[Channel, SegmentPart]
 STEP_SIZE_PER_RANGE = 32 << 20
 """The decoded bytes that a step should give each range, with the default `step_memory_bytes`."""
 _EXPECTED_CHUNK_SIZE = 4 << 20
-_MAX_CLOCK_ERROR = 1.0
 
 
 class _Limits(NamedTuple):
@@ -504,5 +504,5 @@ class Scheduler:
 
 def _advance_time(previous: float, reported: float, now: float) -> float:
     """Return the later time, or 0. One after `now` came from another clock, and would hide all lag."""
-    limit = now + _MAX_CLOCK_ERROR
+    limit = now + MAX_CLOCK_ERROR
     return max(previous if previous <= limit else 0.0, reported if reported <= limit else 0.0)
