@@ -18,4 +18,5 @@ The other connectors were read for the same mistake:
 | MongoDB | The head is a new no-op on a majority. Another server process has no cursor, so the session ends, and the next one checks the oplog |
 | `cluster/capture/heads.py` | Passes on the connector's head, and compares nothing |
 
-Tests: `test_reset_is_a_gap_before_a_head_is_reached` in `tests/sources/mysql/test_continuity.py`, for a shorter, an equal and a longer log, with and without a rotation.
+Tests: `test_reset_is_a_gap_before_a_head_is_reached` in `tests/sources/mysql/test_continuity.py`, for a shorter, an equal and a longer log, with and without a rotation. Seven of its twelve cases fail
+without the fix. In the others the server ends the stream.

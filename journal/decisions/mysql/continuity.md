@@ -36,3 +36,4 @@ Each probe of the head, twice a second, takes one more query on a primary, and a
 ## Upgrade
 
 A token of 0.4.0 cannot show whether one of these gaps was missed, and neither can the mirrors. So each MySQL source is repaired once by checksums, at the first start.
+A pipeline of 0.4.0 that had lost a row to a reset, and had old values of a rewritten Iceberg file, was never `fresh` with them after the upgrade, and became exact with no manual step.

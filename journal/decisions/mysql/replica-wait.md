@@ -23,5 +23,14 @@ A replica counts once it has applied a commit. The relay log would be sooner, bu
 PostgreSQL's gate once counted capture's own outage as a standby's delay. Here a replica is skipped only by an answer that was requested after the deadline, or after 5 s of
 silence in which the log's thread ran and after which the primary answers.
 
-Cost: one connection and about one query a batch for each replica, and the slowest replica's delay in the lag. That lag was not measured under load.
+Cost: one connection and about one query a batch for each replica, and the slowest replica's delay in the lag. These are single runs of `crossfeed run` at under 50 commits/s, on a busy machine. The wait was not measured at full load.
+
+| The replica | MySQL 8.4, not listed | MySQL 8.4, listed | MariaDB, listed |
+|---|---|---|---|
+| Keeps up: median lag | 0.22 s | 0.20 s | 0.25 s |
+| Is stopped for 45 s: maximum lag | | 30.5 s | 30.6 s |
+| Has a delay of 3 s: median lag | 0.19 s | 4.2 s | 3.3 s |
+| Is still late after capture's pause of 35 s: served rows that it lacks | | 0 | 0 |
+| Is then promoted: served rows lost | 128, with a repair of 13.5 s | 0, and `fresh` after 1.6 s | 0, and `fresh` after 1.9 s |
+
 `tests/sources/mysql/test_replica_gate.py` covers MySQL with and without GTIDs, and MariaDB.

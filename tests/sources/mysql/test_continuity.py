@@ -7,7 +7,7 @@ import pytest
 
 from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.sources.mysql.log import layouts
-from crossfeed.sources.mysql.log.event_stream import EndOfStreamError
+from crossfeed.testbed.proxy import Proxy
 from tests.sources.mysql.database import Database, build_server
 
 pytestmark = [pytest.mark.integration, pytest.mark.slow]
@@ -46,7 +46,7 @@ def test_reset_is_a_gap_before_a_head_is_reached(database, replica, row_count, r
     with pytest.raises(LogGapError):
         try:
             replica.catch_up()
-        except EndOfStreamError:  # MariaDB sends no error at the end of the deleted file.
+        except TransientError:  # MariaDB sends no error at the end of the deleted file.
             replica.reopen()
 
 
@@ -100,3 +100,13 @@ def test_copy_of_the_disk_continues_the_log_only_if_it_has_the_position(flavor, 
                 del replica.rows["items"][2,]
                 replica.reopen()
                 copy.assert_matches(replica)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="heads come from open connections")
+def test_head_is_not_that_of_a_former_primary_that_stays_writable(database, replica, monkeypatch):
+    monkeypatch.setattr(layouts, "_SETTINGS_INTERVAL", 3600)
+    with Proxy(database.server.port) as proxy:
+        proxy.cut()
+        replica.source.context.config.urls[0] = proxy.rewrite_url(database.url)  # The open connections stay.
+        with pytest.raises(TransientError):
+            replica.session.fetch_head()

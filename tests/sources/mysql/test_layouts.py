@@ -152,3 +152,20 @@ def test_logged_rebuild_and_unlogged_truncate_of_another_table_are_no_gap(databa
     ):
         database.execute(*statements)
         database.assert_matches(replica)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only PROCESS shows InnoDB's table ids")
+def test_unlogged_truncate_is_a_gap_without_the_privilege_process(database):
+    database.execute(
+        "CREATE TABLE items (id int PRIMARY KEY)",
+        "CREATE USER restricted",
+        "GRANT SELECT, REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO restricted",
+    )
+    database.source = database.create_source(database.url.replace("root", "restricted"))
+    assert any("GRANT PROCESS" in warning for warning in database.source.list_warnings())
+    with database.open_replica("items") as replica:
+        replica.backfill()
+        database.execute("SET sql_log_bin = 0", "TRUNCATE items", "SET sql_log_bin = 1")
+        replica.reopen()
+        with pytest.raises(LogGapError):
+            replica.catch_up()

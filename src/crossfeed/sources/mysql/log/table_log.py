@@ -133,7 +133,7 @@ class TableLog:
         MySQL 9.6 applies the events of an older primary like that. Any table may start a chain of actions.
         """
         for name, layout in self.layouts.items():
-            if cascade := layout.find_cascade(self.tables[name]):
+            if layout.cascades and (cascade := layout.find_cascade(self.tables[name])):
                 cause = (
                     f"may have been changed by {cascade.action} of {cascade.constraint_name!r}, which the "
                     "binary log omits for a transaction from a primary before MySQL 9.6\nHint: Upgrade the "
