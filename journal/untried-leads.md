@@ -24,3 +24,8 @@ From the independent testers and the developers. Each is a suspicion from readin
 - **Speed of groups.** With 200 views on 12 workers, the gateway decodes about 5,000 pieces for each commit, and nothing slows the versions for it. Query nodes could publish a group at once.
 - **Speed of serving.** Sums kept by carrier would survive a rate card. The key index does not count against `memory_limit`. Encoding `COPY` text is 40% of a subscriber's cost.
 - **Speed of sources and planning.** For MySQL: parallel conversion of columns, hardware CRC, and protocol compression. Opening DuckDB, parsing and printing are half of a view's planning.
+- **Failovers and clocks.** A new log drops the stored standbys, so after a repair an unreachable one is not recognized by its slot. A moved URL for MongoDB with `directConnection`, and for ClickHouse.
+  A MySQL primary that is loaded again from a dump and keeps its binary log. `wait_for('clock')` after a step back of under 30 s. At a first start, `clock` compares its time with no source.
+  A gateway that outlives a restore may write subscription records to the new metadata. A view showed a connection error for 20 s after capture had recovered. A restarted sharded gateway omitted views from
+  `crossfeed.shards` for 2 s. Lags of up to 77 s after restores and chained faults, on overloaded cores.
+- **Saved queries and filters.** A saved query's whole-row reference, such as `count(c)`, may bind to a caller's column `c`. A view that is granted to a user during its edit shows its old rows.
