@@ -15,6 +15,7 @@ from crossfeed.model.plan import Plan
 from crossfeed.model.types import covers_source_type
 from crossfeed.planner.dimensions import find_range_inputs
 from crossfeed.planner.references import list_views
+from crossfeed.planner.source_types.bare_casts import BARE_TYPE_PATTERN
 from crossfeed.storage.records import ViewDefinition
 
 PLANNER_VERSION = 4
@@ -37,7 +38,7 @@ def has_outdated_plan(definition: ViewDefinition) -> bool:
     plan = definition.plan
     if _has_unprobed_partition_key(plan):  # The planner no longer gives such a plan, so no version is needed.
         return True
-    if definition.planner_version < 4 and _may_have_missed_labels(plan):
+    if definition.planner_version < 4 and (_may_have_missed_labels(plan) or _has_refused_call(repr(plan))):
         return True
     if definition.planner_version < 3 and _may_have_ignored_collate(repr(plan)):
         return True
@@ -85,6 +86,12 @@ def _collect_rewritten_sql(plan: Plan) -> set[str]:
         for part in (item.list_conjuncts() if item else ())
     ]
     return {item.format_sql(lambda _: "") for item in expressions if _REWRITTEN_PATTERN.search(item.sql)}
+
+
+def _has_refused_call(plan_text: str) -> bool:
+    """A qualified `age` of one argument read the date, and a bare type in `from_json` lost digits."""
+    has_structure = re.search("from_json|json_transform", plan_text) and BARE_TYPE_PATTERN.search(plan_text)
+    return bool(has_structure or re.search(r'\."?age"?\(', plan_text, re.IGNORECASE))
 
 
 def _may_have_missed_labels(plan: Plan) -> bool:

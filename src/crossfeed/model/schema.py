@@ -107,6 +107,7 @@ class TableDescription(msgspec.Struct, frozen=True):
         unsupported_columns: The reason why each other column cannot be read, by column name.
         fallible_columns: The columns that can have a value which does not fit. See `cell_errors`.
         varchar_columns: PostgreSQL's `varchar` columns. Unlike `text`, they compare with `char(n)` as one.
+        ascii_columns: PostgreSQL's columns in a collation that knows only ASCII letters, such as `C`.
     """
 
     schema: TableSchema
@@ -115,6 +116,7 @@ class TableDescription(msgspec.Struct, frozen=True):
     shard_count: int = 1
     fallible_columns: frozenset[str] = frozenset()
     varchar_columns: frozenset[str] = frozenset()
+    ascii_columns: frozenset[str] = frozenset()
 
 
 class TableProfile(msgspec.Struct, frozen=True):

@@ -25,7 +25,7 @@ class FunctionTraits(NamedTuple):
 
 _NAMES_BY_TRAITS = {
     FunctionTraits("never"): "lower upper trim ltrim rtrim length len replace concat || md5 "
-    "starts_with ends_with ~~ !~~ ~~* !~~*",
+    "translate starts_with ends_with ~~ !~~ ~~* !~~*",
     FunctionTraits("pattern"): "regexp_matches regexp_full_match",
     FunctionTraits("caught"): "+ - * / // % abs ceil ceiling floor round trunc",
     FunctionTraits("uncaught"): "timezone make_timestamptz time_bucket "

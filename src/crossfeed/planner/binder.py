@@ -27,9 +27,11 @@ from crossfeed.planner.clauses.state import NULL_TYPE, Query, QueryState
 from crossfeed.planner.clock_calls import replace_clock_calls
 from crossfeed.planner.expressions import bind_expression
 from crossfeed.planner.logical import Block, Scan
+from crossfeed.planner.references import VARCHAR_NAMES_FIELD
 from crossfeed.planner.sandbox import Sandbox, build_empty_query
 from crossfeed.planner.scalar import Scalar, Variable, cast_scalar
 from crossfeed.planner.scope import Scope, ScopeColumn
+from crossfeed.planner.source_types.ascii_case import list_typed_columns
 from crossfeed.planner.source_types.comparisons import resolve_union_type
 from crossfeed.planner.source_types.nesting import NestedType, merge_types
 from crossfeed.planner.source_types.numerics import FIXED_SCALE_PATTERN, NUMERIC, STAND_IN_TYPE
@@ -112,6 +114,9 @@ class Binder:
             finally:
                 self.rewriter.find_read_columns = readers_function
             _check_distinct_names([name for name, _ in query.outputs])
+            if (names := self._queries[view_name].get(VARCHAR_NAMES_FIELD)) is not None:
+                outputs = tuple((n, replace(value, is_varchar=n in names)) for n, value in query.outputs)
+                return replace(query, outputs=outputs)
             return query
 
     def _convert_outputs(
@@ -365,8 +370,7 @@ class Binder:
         self.rewriter.source_columns |= {v: {(table.schema.label, n)} for n, v in variables.items()}
         values: dict[str, Scalar | ConfigError] = {
             column.name: replace(Scalar.from_variable(variables[column.name]), source_type=column.source_type)
-            for column in table.schema.columns
-            if not column.name.startswith(HIDDEN_COLUMN_PREFIX)
+            for column in list_typed_columns(table)
         }
         for name, reason in table.unsupported_columns.items():
             values[name] = ConfigError(
@@ -409,7 +413,8 @@ class Binder:
         columns = []
         for column, (_, value) in zip(self._sandbox.describe_query(query_sql), query.outputs, strict=True):
             # A literal adapts to the type of its context, but a subquery's column does not.
-            value = value if value.variables else cast_scalar(value, value.type)
+            if not value.variables:
+                value = replace(value, parts=cast_scalar(value, value.type).parts)
             columns.append(ScopeColumn((alias.lower(),), column.name, replace(value, is_collated=False)))
         syntax = stub | {"subquery": {"node": query.syntax}, "column_name_alias": [c.name for c in columns]}
         return FromItem(query.block, Scope(tuple(columns)), stub, syntax, query.is_single_row)

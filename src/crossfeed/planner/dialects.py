@@ -8,21 +8,22 @@ from contextlib import closing
 from msgspec.structs import replace
 
 from crossfeed.model.dialects import InputTable, PostgresSql, TranslatedSql
-from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, Column, TableDescription
+from crossfeed.model.schema import Column, TableDescription
 from crossfeed.planner.binder import Binder, DescribeTable
 from crossfeed.planner.clauses.state import NULL_TYPE
 from crossfeed.planner.emit import get_stored_source_type
 from crossfeed.planner.postgres_tables import find_table_names
 from crossfeed.planner.references import list_views, parse_views
 from crossfeed.planner.sandbox import Sandbox
+from crossfeed.planner.source_types.ascii_case import list_typed_columns
 from crossfeed.planner.syntax import find_view_name, name_view_in_errors
 
 # The gateway's front end is imported on use, like a connector, so that only such views need its PostgreSQL.
 _TRANSLATOR = "crossfeed.serving.sql.views.translation:translate_view"
 _MAX_DESCRIBER_COUNT = 1024
 
-_ViewTexts = tuple[tuple[str, type[str], str], ...]
-"""The name, the class and the SQL of views in dependency order. The class is the dialect."""
+_ViewTexts = tuple[tuple[str, frozenset[str] | None, str], ...]
+"""The name, any `TranslatedSql.varchar_names` and the SQL of views in dependency order."""
 _SourceTables = dict[tuple[str, tuple[str, ...]], TableDescription]
 
 
@@ -39,12 +40,11 @@ def translate_views(
             return _describe_source_table(path, describe_table(path[0], path[1:]))
         name = find_view_name(path[0], translated)
         texts = tuple(
-            (item, type(translated[item]), translated[item]) for item in list_views(name, translated)
+            (item, sql.varchar_names if isinstance(sql, TranslatedSql) else None, sql)
+            for item in list_views(name, translated)
+            for sql in [translated[item]]
         )
-        table = _get_view_describer(texts).describe_view(describe_table)._replace(path=path)
-        if isinstance(input_sql := translated[name], TranslatedSql):
-            return table._replace(varchar_names=input_sql.varchar_names)
-        return table
+        return _get_view_describer(texts).describe_view(describe_table)._replace(path=path)
 
     for name in list_views(view_name, view_sql):
         if isinstance(sql := view_sql[name], PostgresSql):
@@ -92,7 +92,7 @@ _get_view_describer = functools.lru_cache(_MAX_DESCRIBER_COUNT)(_ViewDescriber)
 
 def _describe_source_table(path: tuple[str, ...], table: TableDescription) -> InputTable:
     """PostgreSQL's analysis would take a column of an unknown type or collation for text."""
-    columns = [item for item in table.schema.columns if not item.name.startswith(HIDDEN_COLUMN_PREFIX)]
+    columns = list_typed_columns(table)
     refusals = {
         item.name: f"its type or collation, {item.source_type.name}, needs DuckDB's dialect"
         for item in columns

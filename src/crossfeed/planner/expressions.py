@@ -17,11 +17,10 @@ from crossfeed.planner.syntax import (
     build_column_reference,
     build_refusal,
     get_name_path,
+    has_receiver,
     iterate_children,
     iterate_nodes,
 )
-
-_FUNCTION_SCHEMAS = {"main", "system", "pg_catalog"}
 
 _TOTAL_OPERATORS = {
     "CONJUNCTION_AND",
@@ -189,10 +188,10 @@ def normalize_call(call: Node) -> Node:
     """Rewrite `x.f(y)` to `f(x, y)`, and `struct_pack(x)` to `struct_pack(x := x)`."""
     *qualifier, name = get_name_path(call)
     arguments = call["arguments"]
-    if has_receiver := bool(qualifier) and qualifier[0].lower() not in _FUNCTION_SCHEMAS:
+    if has_receiver(call):
         arguments = [{"name": "", "expression": build_column_reference(*qualifier)}, *arguments]
     # The qualifier `system` would bypass the macro of `register_depth_checks`.
-    if has_receiver or (qualifier and name.lower() == "json_contains"):
+    if has_receiver(call) or (qualifier and name.lower() == "json_contains"):
         call = call | {"schema": "", "catalog": "", "qualified_name": {"path": [name]}}
     if name.lower() == "struct_pack":
         arguments = [a | {"name": a["name"] or a["expression"]["column_names"][-1]} for a in arguments]

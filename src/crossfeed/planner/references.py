@@ -25,6 +25,8 @@ from crossfeed.planner.syntax import (
 ValueT = TypeVar("ValueT")
 _TablePaths = tuple[tuple[str, ...], ...]
 _MAX_SUMMARY_COUNT = 4096
+VARCHAR_NAMES_FIELD = "varchar_names"
+"""In the query of a `TranslatedSql`, that attribute. DuckDB ignores the field."""
 
 
 @dataclass(frozen=True)
@@ -96,6 +98,8 @@ def _parse_query(sql: str, sandbox: Sandbox) -> tuple[Node, _TablePaths]:
     check_query(query)
     if not isinstance(sql, PostgresSql | TranslatedSql):
         widen_float_types(query, sql)
+    if isinstance(sql, TranslatedSql):
+        query[VARCHAR_NAMES_FIELD] = sorted(sql.varchar_names)
     return query, tuple(map(tuple, _find_table_paths(query, frozenset())))
 
 

@@ -6,7 +6,7 @@ from functools import cache
 from crossfeed.model.clock import CLOCK_FUNCTIONS
 from crossfeed.model.errors import ConfigError
 from crossfeed.planner.sandbox import get_empty_sandbox
-from crossfeed.planner.syntax import Node, build_refusal, iterate_children, iterate_nodes
+from crossfeed.planner.syntax import Node, build_refusal, has_receiver, iterate_children, iterate_nodes
 
 MAX_EXPANDED_NODE_COUNT = 50_000
 MAX_GROUPING_SET_COUNT = 32
@@ -107,6 +107,11 @@ def remove_final_order(query: Node) -> None:
         query["modifiers"] = [item for item in modifiers if item["type"] != "ORDER_MODIFIER"]
 
 
+def is_aggregate_function(name: str) -> bool:
+    """Return whether the lowercase `name` is that of any of DuckDB's aggregates."""
+    return name in _load_function_catalog().aggregates
+
+
 def check_unresolved_name(name: str) -> None:
     """Raise `ConfigError` if `name`, which is not a column, is a keyword such as `current_date`."""
     if _depends_on_context(name.lower()):
@@ -187,7 +192,7 @@ def _check_function(call: Node, is_in_macro: bool = False) -> None:
     if name in catalog.aggregates:
         raise build_refusal(f"the aggregate function {name.removesuffix('_star')}()", _QUERY_HINT)
     # With one argument, `age` subtracts it from the current date.
-    is_age_from_today = name == "age" and len(call["arguments"]) + bool(call["schema"]) < 2
+    is_age_from_today = name == "age" and len(call["arguments"]) + has_receiver(call) < 2
     if name in CLOCK_FUNCTIONS and not is_in_macro:
         return
     if name in catalog.volatile or _depends_on_context(name) or is_age_from_today:

@@ -2,7 +2,8 @@
 
 import json
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from functools import cached_property
 from typing import Any
 
@@ -21,6 +22,7 @@ CLOCK_CALL = f"{CLOCK_FUNCTION}()"
 
 _RESERVED_CATALOGS = {"main", "memory", "system", "temp", "pg_catalog", "information_schema"}
 _thread_state = threading.local()
+_idle_sandboxes: list["Sandbox"] = []
 
 
 class Sandbox:
@@ -114,6 +116,21 @@ def get_empty_sandbox() -> Sandbox:
         _thread_state.sandbox = Sandbox()
     sandbox: Sandbox = _thread_state.sandbox
     return sandbox
+
+
+@contextmanager
+def borrow_sandbox() -> Iterator[Sandbox]:
+    """Like `get_empty_sandbox`, for a process with many threads. An error may have invalidated a sandbox."""
+    try:
+        sandbox = _idle_sandboxes.pop()
+    except IndexError:
+        sandbox = Sandbox()
+    try:
+        yield sandbox
+    except BaseException:
+        sandbox.close()
+        raise
+    _idle_sandboxes.append(sandbox)
 
 
 def check_sql_text(sql: str) -> None:

@@ -12,6 +12,7 @@ Node = dict[str, Any]
 
 MAX_SQL_LENGTH = 100_000
 MAX_NESTING_DEPTH = 128
+_FUNCTION_SCHEMAS = {"main", "system", "pg_catalog"}
 
 
 def build_refusal(construct: str, hint: str | None = None) -> ConfigError:
@@ -85,6 +86,12 @@ def build_column_reference(*names: str) -> Node:
 def get_name_path(node: Node) -> list[str]:
     """Return the parts of the dotted name of a table reference or a function call."""
     return [part for part in node["qualified_name"]["path"] if part]
+
+
+def has_receiver(call: Node) -> bool:
+    """Return whether the qualifier of `call` is its first argument, as in `name.lower()`."""
+    *qualifier, _ = get_name_path(call)
+    return bool(qualifier) and qualifier[0].lower() not in _FUNCTION_SCHEMAS
 
 
 def get_common_table_expressions(select: Node) -> dict[str, Node]:

@@ -195,19 +195,28 @@ def test_filter_never_compares_another_type_as_text(tmp_path):
         *("amount::DECIMAL(38,9) < 5", "amount IS NOT NULL AND code = 'a'", "code <> 'b'"),
         *("rtrim(padded) <> 'b'", "amount IS NULL OR TRY_CAST(amount AS DOUBLE) < 5"),
         *("city = 'a'", "city IN ('a', 'c') OR host IS NULL", "lower(city) <> 'b'", "host = '10.0.0.9'"),
-        *("host::VARCHAR LIKE '%.9'", "(data -> 'k') ->> '$' <> '2'", "data ->> 'k' = '1'"),
+        *("host::VARCHAR LIKE '%.9/32'", "(data -> 'k') ->> '$' <> '2'", "data ->> 'k' = '1'"),
         *("level <> 'confidential'", "level IN ('public', 'internal') OR code > 'x'", "level::VARCHAR > 'd'"),
+        *("amount < '5'", "amount <> '10.40'", "amount = 1.50", "(coalesce(amount, '0') < '5')::INTEGER = 1"),
+        *("amount::DOUBLE < 0 OR amount < '5'", "code <> 'b  '", "padded <> 'b'", "name <> 'B'"),
+        *(
+            "city <> 'B'",
+            "NOT (city = 'B')",
+            "city NOT IN ('B')",
+            "trim(city) <> 'B'",
+            "(city = 'B') IS NOT TRUE",
+        ),
+        *("level <= 'internal'", "least(level, 'internal') = level", "code <> rtrim(note)"),
+        *("note::numeric < 2", "note <> 1.505 AND note = 1.5"),
     ]
     denied = [
-        *("amount < '5'", "amount <> '10.40'", "amount = 10", "(coalesce(amount, '0') < '5')::INTEGER = 1"),
-        *("amount::DOUBLE < 0 OR amount < '5'", "code <> 'b  '", "padded <> 'b'", "name <> 'B'"),
-        *("city <> 'B'", "NOT (city = 'B')", "city NOT IN ('B')", "city NOT LIKE 'B%'", "trim(city) <> 'B'"),
-        *("level <= 'internal'", "level NOT BETWEEN 'internal' AND 'z'", "least(level, 'internal') = level"),
+        *("city NOT LIKE 'B%'", "level NOT BETWEEN 'internal' AND 'z'", "host < '10.0.0.91'", "code <> note"),
+        *("host <> '10.0.0.10/32'", "(host = '10.0.0.10/32') IS NOT TRUE", """data <> '{"k":2}'"""),
+        *("level <> 'secret'", "level NOT IN ('Confidential')", "coalesce(level, 'secret') <> 'secret'"),
         *(
-            "(city = 'B') IS NOT TRUE",
-            "host < '10.0.0.91'",
-            "host <> '10.0.0.10/32'",
-            """data <> '{"k":2}'""",
+            "level <> 'secret'::text",
+            "NOT list_contains(['secret'], level)",
+            "nullif(level, 'secret') IS NOT NULL",
         ),
     ]
     source_types = {
@@ -220,10 +229,10 @@ def test_filter_never_compares_another_type_as_text(tmp_path):
         "level": SourceType("enum", "level", ("public", "internal", "confidential")),
     }
     columns = [Column(name, "VARCHAR", source_type) for name, source_type in source_types.items()]
-    columns.append(Column("data", "JSON"))
+    columns += [Column("data", "JSON"), Column("note", "VARCHAR")]
     _, rows = compute_view_rows(
-        """FROM (VALUES ('1.5', 'a', 'a ', 'a', 'a', '10.0.0.9', 'public', '{"k": 1}'),
-            ('10.4', 'b', 'b  ', 'b', 'b', '10.0.0.10', 'confidential', '{"k": 2}'))"""
+        """FROM (VALUES ('1.5', 'a', 'a ', 'a', 'a', '10.0.0.9', 'public', '{"k": 1}', '1.5'),
+            ('10.4', 'b', 'b  ', 'b', 'b', '10.0.0.10', 'confidential', '{"k": 2}', 'b '))"""
     )
     users = {
         f"user{index}": UserConfig(password="x", row_filters={"sales": text})

@@ -14,6 +14,7 @@ from crossfeed.planner.clauses.state import NULL_TYPE, Bound, QueryState
 from crossfeed.planner.expressions import infer_type, normalize_call
 from crossfeed.planner.restrictions import SUPPORTED_AGGREGATES
 from crossfeed.planner.scalar import Scalar, Variable, compose_scalar
+from crossfeed.planner.source_types.ascii_case import ASCII_TEXT
 from crossfeed.planner.source_types.numerics import NUMERIC
 from crossfeed.planner.source_types.terms import format_parameters, list_operands
 from crossfeed.planner.syntax import Node, build_refusal
@@ -138,7 +139,7 @@ def build_ordered_call(state: QueryState, call: AggregateCall) -> CallTemplate:
     name, arguments = call.name, list(call.arguments)
     compares_values = call.is_distinct or name in (*_QUANTILES, "mode", "histogram", "entropy")
     for index, argument in enumerate(arguments):
-        source_type = argument.value.source_type
+        source_type = None if argument.value.source_type == ASCII_TEXT else argument.value.source_type
         if source_type == NUMERIC and name not in (*_SELECTIONS, "string_agg", "quantile_disc", "mode"):
             argument = state.bind_template("CAST($1 AS DOUBLE)", argument)
         elif source_type and name == "string_agg" and not call.is_distinct:

@@ -15,6 +15,7 @@ from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, cast_scalar
 from crossfeed.planner.scope import Scope
 from crossfeed.planner.source_types import comparisons, nesting
+from crossfeed.planner.source_types.ascii_case import ASCII_TEXT
 from crossfeed.planner.source_types.rewriter import ExpressionRewriter
 from crossfeed.planner.source_types.terms import Term, TermBuilder, list_operands, map_children
 from crossfeed.planner.syntax import Node, build_column_reference, build_refusal, split_conjuncts
@@ -190,5 +191,7 @@ class QueryState:
 
     def _bind_term(self, term: Term) -> Bound:
         value = bind_expression(term.node, self.scope, self.sandbox)
-        value = replace(value, source_type=term.source_type, is_varchar=term.is_varchar)
+        is_ascii = term.is_ascii_cased and term.source_type in (None, comparisons.BINARY_COLLATION)
+        source_type = ASCII_TEXT if is_ascii else term.source_type
+        value = replace(value, source_type=source_type, is_varchar=term.is_varchar)
         return Bound(value, self.restore_syntax(term.node))

@@ -3,13 +3,23 @@
 import re
 from dataclasses import replace
 
+from crossfeed.model.types import quote_literal
 from crossfeed.planner.source_types.numerics import INTEGER_PATTERN, NUMERIC
-from crossfeed.planner.source_types.terms import Term, TermBuilder, replace_operands
+from crossfeed.planner.source_types.terms import (
+    Term,
+    TermBuilder,
+    get_operator_name,
+    list_operands,
+    replace_operands,
+)
 from crossfeed.planner.syntax import Node, build_refusal, iterate_nodes
 
 _MAX_REAL_PRECISION_BITS = 24
 # This holds any 64-bit integer. Above 18 digits, DuckDB also widens a product instead of failing.
 _MIN_DECIMAL_PRECISION = 20
+_STRUCTURE_FUNCTIONS = ("from_json", "from_json_strict", "json_transform", "json_transform_strict")
+# In the structure of such a function, the name of a type and not of a field.
+BARE_TYPE_PATTERN = re.compile(r'"\s*(decimal|dec|numeric|float)((?:\s|\[\d*])*"(?!\s*:))', re.IGNORECASE)
 # The significant digits of a float are those of PostgreSQL's cast.
 _TEXT_TEMPLATES = {
     "FLOAT": "printf('%.6g', $1)",
@@ -33,6 +43,26 @@ def widen_float_types(query: Node, sql: str) -> None:
             is_real = any(int(text) <= _MAX_REAL_PRECISION_BITS for text in bits)
             name = "FLOAT" if is_real else "DOUBLE"
             node |= {"type_name": name, "children": [], "qualified_name": {"path": [name]}}
+
+
+def has_bare_structure(node: Node) -> bool:
+    """Return whether `node` is a call such as `from_json`, whose structure has such a type."""
+    operands = list_operands(node) if get_operator_name(node) in _STRUCTURE_FUNCTIONS else []
+    return any(BARE_TYPE_PATTERN.search(Term(item).literal_text or "") for item in operands[-1:])
+
+
+def rewrite_bare_structure(builder: TermBuilder, structure: Term) -> Term:
+    """A struct or a list cannot hold a plain `numeric`."""
+
+    def widen_type(match: re.Match[str]) -> str:
+        if match[1].lower() != "float":
+            raise build_refusal(
+                f"{match[1]} without a precision in the structure of from_json",
+                "Write the precision and the scale, as in DECIMAL(18,6).",
+            )
+        return f'"DOUBLE{match[2]}'
+
+    return builder.build_term(quote_literal(BARE_TYPE_PATTERN.sub(widen_type, structure.literal_text or "")))
 
 
 def is_numeric_cast(node: Node) -> bool:

@@ -5,23 +5,28 @@ type of the other operands. Text of two different types, such as `citext` and `t
 """
 
 import re
-import string
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.exact import EXACT_FUNCTIONS
 from crossfeed.model.exact.icu_versions import DUCKDB_COLLATION_VERSION
 from crossfeed.model.types import SourceType, quote_literal
+from crossfeed.planner.source_types.ascii_case import ASCII_TEXT, format_ascii_lower
 from crossfeed.planner.source_types.numerics import NUMERIC, convert_numerics, convert_to_text
 from crossfeed.planner.source_types.padding import PADDED_CHAR, add_padding, resolve_char_type, strip_padding
 from crossfeed.planner.source_types.terms import Term, TermBuilder, list_operands
-from crossfeed.planner.syntax import build_refusal
+from crossfeed.planner.syntax import build_refusal, iterate_nodes
 
 # DuckDB's sort keys agree with ICU's for these locales.
 _LOCALE_PATTERN = re.compile(r"(?:und|en)(?:-[A-Z]{2})?-u-ks-level([12])")
 _LEGACY_LOCALES = {"@colstrength=primary": "und-u-ks-level1", "@colstrength=secondary": "und-u-ks-level2"}
 BINARY_COLLATION = SourceType("collated", "C")
 COLLATION_HINT = 'Write COLLATE "C" after the column to use its bytes, as in lower(name COLLATE "C").'
+
+
+class UnknownLabelError(ConfigError):
+    """A literal is compared with an enum that does not have it as a label."""
 
 
 def resolve_source_type(operands: Sequence[Term]) -> SourceType | None:
@@ -39,6 +44,11 @@ def resolve_source_type(operands: Sequence[Term]) -> SourceType | None:
 
 def resolve_union_type(branches: Sequence[Term]) -> SourceType | None:
     """Return the type of a column of a `UNION`, which has a value in each of `branches`."""
+    if {term.source_type for term in branches} == {ASCII_TEXT, None}:
+        return ASCII_TEXT
+    branches = [
+        replace(term, source_type=None) if term.source_type == ASCII_TEXT else term for term in branches
+    ]
     if {term.kind for term in branches} - {""} == {"char"}:
         first = next((term for term in branches if not term.is_literal), branches[0])
         return resolve_char_type(branches) if first.kind == "char" else None
@@ -67,6 +77,7 @@ def convert_to_common_type(
         return [
             add_padding(builder, term) if char_type == PADDED_CHAR else term for term in operands
         ], char_type
+    builder.usage.label_errors += (error for _, error in _find_unknown_labels(operands))
     operands = [strip_padding(builder, term) for term in operands]
     source_type = resolve_source_type(operands)
     if source_type is None or source_type.kind == "char":
@@ -93,6 +104,13 @@ def build_keys(builder: TermBuilder, operands: Sequence[Term], is_ordered: bool)
     """Return keys that are equal, and if `is_ordered` also sort, as `operands` do in their source."""
     operands = [strip_padding(builder, term) for term in operands]
     source_type = resolve_source_type(operands)
+    for term, error in _find_unknown_labels(operands):
+        if term.is_literal:
+            raise error
+        builder.usage.label_errors.append(error)
+    builder.usage.text_compared_types.update(
+        term.source_type.name for term in operands if term.source_type and term.kind == "other"
+    )
     if is_ordered:
         _check_order(operands)
     if source_type is None:
@@ -107,7 +125,7 @@ def build_keys(builder: TermBuilder, operands: Sequence[Term], is_ordered: bool)
 def format_lower(source_type: SourceType, value: str) -> str:
     """Return the SQL for the source's `lower(value)`."""
     if source_type.case_mapping == "ascii":
-        return f"translate({value}, '{string.ascii_uppercase}', '{string.ascii_lowercase}')"
+        return format_ascii_lower(value)
     value = f"translate({value}, 'I\u0130', '\u0131i')" if source_type.is_turkic else value
     return f"{'unicode_lower' if source_type.case_mapping == 'full' else 'lower'}({value})"
 
@@ -116,6 +134,15 @@ def format_enum_rank(labels: Sequence[str], value: str) -> str:
     """Return the SQL for the index of `value` in `labels`. It fails for a label that was added later."""
     # DuckDB has no enum without labels.
     return f"enum_code(CAST({value} AS ENUM({', '.join(map(quote_literal, labels or ['']))})))"
+
+
+def _find_unknown_labels(operands: Sequence[Term]) -> Iterator[tuple[Term, ConfigError]]:
+    """Yield each constant of `operands` that has a string which an enum among them lacks."""
+    for enum in (term.source_type for term in operands if term.source_type and term.kind == "enum"):
+        for term in (term for term in operands if term.is_constant):
+            for text in (Term(node).literal_text for node in iterate_nodes(term.node)):
+                if text is not None and text not in enum.labels:
+                    yield term, UnknownLabelError(f"{text!r} is not a value of the enum {enum.name}")
 
 
 def _check_order(operands: Sequence[Term]) -> None:
@@ -127,8 +154,6 @@ def _check_order(operands: Sequence[Term]) -> None:
                 "Cast the value to VARCHAR to compare its text.",
             )
         for term in operands if source_type.kind == "enum" else ():
-            if term.literal_text not in (None, *source_type.labels):
-                raise ConfigError(f"{term.literal_text!r} is not a value of the enum {source_type.name}")
             if not term.is_literal and (term.source_type and term.source_type.labels) != source_type.labels:
                 raise build_refusal(
                     f"the order of the enum {source_type.name} and another type",

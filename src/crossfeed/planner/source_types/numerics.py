@@ -14,7 +14,7 @@ STAND_IN_TYPE = "DECIMAL(38,0)"
 INTEGER_PATTERN = re.compile(r"U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)")
 FIXED_SCALE_PATTERN = re.compile(rf"{INTEGER_PATTERN.pattern}|DECIMAL\(\d+,\d+\)")
 
-_FRACTION_PATTERN = re.compile(r"\s*[-+]?(\d*\.\d+(e[-+]?\d\d?)?|\d+e-\d\d?)\s*", re.ASCII | re.IGNORECASE)
+FRACTION_PATTERN = re.compile(r"\s*[-+]?(\d*\.\d+(e[-+]?\d\d?)?|\d+e-\d\d?)\s*", re.ASCII | re.IGNORECASE)
 _EXACT_TYPE_PATTERN = re.compile(rf'{FIXED_SCALE_PATTERN.pattern}|BIGNUM|VARCHAR|"NULL"')
 # By the operator's name and its number of operands.
 _TEMPLATES = {
@@ -62,13 +62,37 @@ def rewrite_arithmetic(builder: TermBuilder, node: Node, operands: list[Term]) -
 
 
 def convert_fraction_literals(builder: TermBuilder, operands: list[Term]) -> list[Term]:
-    """Beside a `DECIMAL`, turn a literal such as `'1.25'` into a number. DuckDB rounds it to that scale."""
-    texts = [_FRACTION_PATTERN.fullmatch(term.literal_text or "") for term in operands]
-    if not any(texts) or not any(re.fullmatch(r"DECIMAL\(.*\)", builder.find_type(t)) for t in operands):
+    """Beside an exact number, turn a literal such as `'1.25'` into one. DuckDB rounds it to that scale."""
+    texts = [FRACTION_PATTERN.fullmatch(term.literal_text or "") for term in operands]
+    if not any(texts) or not any(FIXED_SCALE_PATTERN.fullmatch(builder.find_type(t)) for t in operands):
         return operands
     return [
         builder.build_term(f"{Decimal(text[0]):f}") if text else term
         for term, text in zip(operands, texts, strict=True)
+    ]
+
+
+def convert_texts_beside_decimal(builder: TermBuilder, operands: list[Term], is_join_key: bool) -> list[Term]:
+    """Turn text that is no literal into a plain `numeric`. DuckDB rounds it to the scale of a `DECIMAL`.
+
+    If `is_join_key`, the text gets that type instead, and is NULL where it would be rounded. So the `DECIMAL`
+    stays as it is, and can still be its table's key.
+    """
+    candidates = [not (term.is_literal or term.source_type) for term in operands]
+    if not any(candidates) or sum(term.literal_text is None and not term.is_null for term in operands) < 2:
+        return operands
+    types = [builder.find_type(term) if not term.source_type else "" for term in operands]
+    if not (decimal_type := next((item for item in types if re.fullmatch(r"DECIMAL\(.*\)", item)), None)):
+        return operands
+    template, source_type = "numeric_input($1)", NUMERIC
+    if is_join_key:
+        value = f"TRY_CAST($1 AS {decimal_type})"
+        template = f"CASE WHEN numeric_compare({template}, CAST({value} AS VARCHAR)) = 0 THEN {value} END"
+    return [
+        builder.build_term(template, term, source_type=None if is_join_key else source_type)
+        if is_candidate and sql_type == "VARCHAR"
+        else term
+        for term, is_candidate, sql_type in zip(operands, candidates, types, strict=True)
     ]
 
 

@@ -18,6 +18,7 @@ from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, Variable
 from crossfeed.planner.scope import Scope, ScopeColumn
 from crossfeed.planner.source_types import (
+    ascii_case,
     bare_casts,
     comparisons,
     json_numbers,
@@ -131,6 +132,20 @@ class ExpressionRewriter:
         if name in (ERASE_TYPE_FUNCTION, ASSIGN_TYPE_FUNCTION):
             self.has_source_types = True
             return _change_source_type(builder, *operands)
+        if not (_is_collate_c(node) or any(term.is_ascii_cased for term in operands)):
+            return self._apply_operator(builder, node, operands, is_condition)
+        term = ascii_case.rewrite_case_function(builder, node, operands)
+        self.has_source_types |= term is not None
+        term = term or self._apply_operator(builder, node, operands, is_condition)
+        return replace(term, is_ascii_cased=builder.find_type(term) in ("VARCHAR", "VARCHAR[]"))
+
+    def _apply_operator(
+        self, builder: TermBuilder, node: Node, operands: list[Term], is_condition: bool
+    ) -> Term:
+        name = get_operator_name(node)
+        if bare_casts.has_bare_structure(node):
+            self.has_source_types = True
+            operands[-1] = bare_casts.rewrite_bare_structure(builder, operands[-1])
         if node["class"] == "CAST" and node["type_expr"]["type_name"].upper() == "ENUM":
             # A view in PostgreSQL's dialect already has the result of `format_enum_rank`.
             labels = (Term(label).literal_text or "" for label in node["type_expr"]["children"])
@@ -141,9 +156,14 @@ class ExpressionRewriter:
         if bare_casts.is_numeric_cast(node):
             self.has_source_types = True
             return bare_casts.rewrite_numeric_cast(builder, node, operands[0])
-        if name.startswith("COMPARE_") or name in _UNIFIERS:
+        if converts_operands(name):
             operands, original_operands = numerics.convert_fraction_literals(builder, operands), operands
+            if name.startswith("COMPARE_") or name == "nullif":  # A choice rejects such operands.
+                is_join_key = is_condition and name == "COMPARE_EQUAL"
+                operands = numerics.convert_texts_beside_decimal(builder, operands, is_join_key)
             self.has_source_types |= operands != original_operands
+            if any(term.reads_json and builder.find_type(term) == "JSON" for term in operands):
+                self.usage.text_compared_types.add("json")
         if not any(term.source_type or term.reads_json for term in operands):
             term = Term(replace_operands(node, operands), is_varchar=_returns_varchar(name, operands))
             return _propagate_collate_c(builder, node, operands, term)
@@ -208,6 +228,8 @@ class ExpressionRewriter:
             is_varchar=value.is_varchar,
             reads_json=any("JSON" in variable.type for variable in value.variables),
         )
+        if value.source_type == ascii_case.ASCII_TEXT:
+            return replace(term, source_type=None, is_ascii_cased=True)
         if not isinstance(value.source_type, nesting.NestedType):
             return term
         source_type = functools.reduce(nesting.find_member_type, field_names, term.source_type)
@@ -246,6 +268,11 @@ class ExpressionRewriter:
         return [Term(replace_operands(row, [key[index] for key in keys])) for index, row in enumerate(rows)]
 
 
+def converts_operands(name: str) -> bool:
+    """Return whether the operator `name` converts its operands to one type."""
+    return name.startswith("COMPARE_") or name in _UNIFIERS
+
+
 def _is_collate_c(node: Node) -> bool:
     return bool(node["class"] == "COLLATE" and node["collation"].upper() in ("C", "POSIX"))
 
@@ -258,13 +285,9 @@ def _propagate_collate_c(builder: TermBuilder, node: Node, operands: list[Term],
 
 def _share_collate_c(items: list[Term]) -> list[Term]:
     """PostgreSQL compares the constants of an `IN` list as one array, which has one collation."""
-
-    def is_constant(term: Term) -> bool:
-        return not any("column_names" in node for node in iterate_nodes(term.node))
-
-    if not any(term.has_collate_c and is_constant(term) for term in items):
+    if not any(term.has_collate_c and term.is_constant for term in items):
         return items
-    return [replace(term, has_collate_c=True) if is_constant(term) else term for term in items]
+    return [replace(term, has_collate_c=True) if term.is_constant else term for term in items]
 
 
 def _apply_collate_c(builder: TermBuilder, operands: Sequence[Term]) -> list[Term]:

@@ -23,6 +23,7 @@ class Term:
         source_type: That of the value or, if `is_list`, of its elements.
         is_varchar: Whether it is a PostgreSQL `varchar`, which compares with `char(n)` as one.
         has_collate_c: Whether it is a `char`, or text without a source type, to which `COLLATE "C"` applies.
+        is_ascii_cased: Whether it is text in PostgreSQL's collation `C`, whether that is written or declared.
         reads_json: Whether it depends on a JSON column.
         json_forms: If it is the result of a JSON function: the original expression, and the one that
             returns the result with its numbers still quoted.
@@ -35,6 +36,7 @@ class Term:
     reads_json: bool = False
     json_forms: "tuple[Term, Term] | None" = None
     has_collate_c: bool = False
+    is_ascii_cased: bool = False
 
     @property
     def kind(self) -> str:
@@ -51,6 +53,10 @@ class Term:
         return bool(self.node.get("literal", {}).get("kind") == "NULL_LITERAL")
 
     @property
+    def is_constant(self) -> bool:
+        return not any("column_names" in node for node in iterate_nodes(self.node))
+
+    @property
     def is_literal(self) -> bool:
         """Whether it is a constant or a list of constants, which take the type of their context."""
         nodes = [self.node]
@@ -65,9 +71,13 @@ class TypeUsage:
 
     Attributes:
         enum_dependencies: As in `Plan`.
+        label_errors: For each constant beside an enum that is not one of its labels, and so made it text.
+        text_compared_types: The types, such as `inet`, of which equal values may have compared as unequal.
     """
 
     enum_dependencies: set[tuple[str, ...]] = field(default_factory=set)
+    label_errors: list[ConfigError] = field(default_factory=list)
+    text_compared_types: set[str] = field(default_factory=set)
 
 
 @dataclass(frozen=True)

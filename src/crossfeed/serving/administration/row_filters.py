@@ -10,17 +10,19 @@ Whatever identifies rows by a snapshot id instead of a version must add `get_row
 
 import dataclasses
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from functools import lru_cache
 
-import duckdb
 import msgspec
 
+from crossfeed.model.errors import ConfigError
 from crossfeed.model.names import fold_case
 from crossfeed.model.plan import Expression, InputColumn
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import StoredView
-from crossfeed.model.types import SourceType, quote_identifier
+from crossfeed.model.types import quote_identifier
+from crossfeed.planner.queries.row_filters import rewrite_row_filter
+from crossfeed.planner.sandbox import borrow_sandbox
 from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors
 from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.planning.values import ValueConverter
@@ -34,10 +36,6 @@ from crossfeed.serving.store.view_state import ViewState, ViewStates
 _PLAIN_CLASSES = {"BETWEEN", "COLUMN_REF", "COMPARISON", "CONJUNCTION", "CONSTANT"}
 _NULL_TESTS = {"OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL"}
 _PLAIN_OPERATORS = {"COMPARE_IN", "COMPARE_NOT_IN", "OPERATOR_NOT", *_NULL_TESTS}
-_ORDERINGS = {
-    *("COMPARE_LESSTHAN", "COMPARE_LESSTHANOREQUALTO", "COMPARE_GREATERTHAN", "COMPARE_GREATERTHANOREQUALTO"),
-    *("COMPARE_BETWEEN", "COMPARE_NOT_BETWEEN", "greatest", "least"),
-}
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -97,8 +95,8 @@ def check_row_filter(state: ViewState, explains: bool = False) -> None:
 def _filter_view(database: QueryDatabase, view: StoredView, row_filter: str) -> tuple[StoredView, str]:
     try:
         filters, problem = _bind_filter(database, view, row_filter), ""
-    except (SqlError, ValueError) as error:
-        cause = error.message if isinstance(error, SqlError) else error
+    except (ConfigError, SqlError, ValueError) as error:
+        cause = error if isinstance(error, ValueError) else error.message
         filters, problem = [Expression("false", ())], f"is invalid: {cause}"
     return msgspec.structs.replace(view, filters=(*view.filters, *filters)), problem
 
@@ -112,8 +110,8 @@ def _bind_filter(database: QueryDatabase, view: StoredView, row_filter: str) -> 
         sql = f"SELECT {syntax.format_expression(root)} FROM (SELECT {nulls})"
         if not check_query(cursor, sql, (), database.system_catalog, is_client_text=True).is_deterministic:
             raise ValueError("it depends on more than the row")
-        if cursor.sql(sql).types != [duckdb.sqltype("BOOLEAN")]:
-            raise ValueError("its type is not BOOLEAN")
+    with borrow_sandbox() as sandbox:
+        root = syntax.parse_expression(rewrite_row_filter(row_filter, view.columns, sandbox))
 
     def resolve_column(node: syntax.Node) -> Value | None:
         column = columns.get(fold_case(".".join(node.get("column_names", ()))))
@@ -128,8 +126,6 @@ def _bind_filter(database: QueryDatabase, view: StoredView, row_filter: str) -> 
             for item in map(resolve_column, nodes)
             if isinstance(item, InputColumn)
         }
-        for column in read_columns:
-            _check_text_comparisons(nodes, column)
         if (value := converter.find_value(part)) is None:
             raise ValueError("it has a subquery, an aggregate or a qualified name")
         expression = _build_expression(ViewBinder(view, "UTC").bind_value(value))
@@ -139,63 +135,6 @@ def _bind_filter(database: QueryDatabase, view: StoredView, row_filter: str) -> 
             _check_literals(database, nodes, *read_columns)
         filters.append(expression)
     return filters
-
-
-def _check_text_comparisons(nodes: list[syntax.Node], column: Column) -> None:
-    """Raise `ValueError` if `column` is stored as text, and comparing that text could admit other rows."""
-    source_type = SourceType("other", "json") if column.type == "JSON" else column.source_type
-    if not source_type:
-        return
-    if source_type.kind == "citext":
-        raise ValueError("it reads a citext column; add that column's lower() to the view")
-
-    def is_column(node: syntax.Node) -> bool:
-        return fold_case(".".join(node.get("column_names", ()))) == fold_case(column.name)
-
-    def is_read_as_text(is_conversion: Callable[[syntax.Node], bool], root: syntax.Node = nodes[0]) -> bool:
-        def is_safe(node: syntax.Node) -> bool:
-            is_unary = is_conversion(node) or node.get("type") in _NULL_TESTS
-            operands = (child.get("expression", child) for child in syntax.list_children(node))
-            return is_unary and any(map(is_column, operands))
-
-        return any(map(is_column, syntax.walk_tree(root, is_safe)))
-
-    def is_cast(node: syntax.Node) -> bool:
-        return node.get("class") == "CAST"
-
-    if source_type.kind == "numeric" and is_read_as_text(is_cast):
-        raise ValueError("it reads a numeric column that is stored as text; cast that column to DECIMAL(p,s)")
-    orderings = (node for node in nodes if {node["type"], syntax.get_function_name(node)} & _ORDERINGS)
-    if source_type.kind == "enum" and any(is_read_as_text(is_cast, node) for node in orderings):
-        raise ValueError("it orders an enum column by the text of its labels; list the labels with IN")
-    if source_type.is_padded and is_read_as_text(lambda node: syntax.get_function_name(node) == "rtrim"):
-        raise ValueError("it reads a char column that is stored with padding; apply rtrim() to that column")
-    if source_type.kind == "char" and any(text.endswith(" '") for text in _list_literals(nodes)):
-        raise ValueError("it has a char column and a string with trailing spaces; remove those spaces")
-
-    def is_explicit_text(node: syntax.Node) -> bool:
-        if source_type.kind == "collated":
-            return syntax.get_function_name(node) in ("lower", "upper")
-        return node.get("class") in ("CAST", "FUNCTION", "LAMBDA")
-
-    has_own_equality = source_type.kind == "other" or (
-        source_type.kind == "collated" and source_type.name != "C"
-    )
-    # Equal bytes are equal values, so an equality that nothing negates admits no other row.
-    if has_own_equality and any(
-        is_read_as_text(is_explicit_text, part)
-        for part in _split_conditions(nodes[0])
-        if not (part["type"] in ("COMPARE_EQUAL", "COMPARE_IN") and _is_simple_comparison(part))
-    ):
-        remedy = "apply lower() to that column" if source_type.kind == "collated" else "cast that column"
-        raise ValueError(f"it compares the bytes of a column of {source_type.name}; use = or IN, or {remedy}")
-
-
-def _split_conditions(node: syntax.Node) -> list[syntax.Node]:
-    """Return the operands of nested `AND` and `OR`."""
-    if node["class"] != "CONJUNCTION":
-        return [node]
-    return [part for child in node["children"] for part in _split_conditions(child)]
 
 
 def _check_literals(database: QueryDatabase, nodes: list[syntax.Node], column: Column) -> None:

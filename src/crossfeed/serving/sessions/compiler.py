@@ -17,10 +17,11 @@ from crossfeed.model.schema import Column
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.definitions.saved_queries import list_saved_relations
-from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors
 from crossfeed.serving.planning.path_guards import guard_paths
 from crossfeed.serving.planning.plan import Decision, Placement, QueryPlan
 from crossfeed.serving.planning.scan_emitter import PlanOptions
+from crossfeed.serving.planning.source_types import TypedQuery, apply_source_types
 from crossfeed.serving.planning.typed_planner import KeyLookup, TypedPlan, plan_query
 from crossfeed.serving.sessions import status
 from crossfeed.serving.sql import duckdb_dialect
@@ -201,11 +202,18 @@ class QueryCompiler:
         sql = duckdb_dialect.build_query_text(
             query.tokens, list(map(duckdb_dialect.build_literal, texts, types))
         )
-        references = check_query(self._parser, sql, self._get_views(), self._catalog, is_client_text=True)
+        views = self._get_views()
+        references = check_query(self._parser, sql, views, self._catalog, is_client_text=True)
         for name in references.view_names:
             self._check_access(name)
         nulls = [duckdb_dialect.build_literal(None, pg_type) for pg_type in types]
         description_sql = duckdb_dialect.build_query_text(query.tokens, nulls) if nulls else None
+        view_columns = tuple(
+            (name, table.view.columns if (table := views[name].table) else ())
+            for name in sorted(references.view_names)
+        )
+        sql, references.numeric_indexes = self._apply_source_types(sql, view_columns)
+        description_sql = description_sql and self._apply_source_types(description_sql, view_columns).sql
         if references.has_computed_path or references.needs_size_guard:
             names_outputs = not references.column_names
             try:
@@ -216,7 +224,36 @@ class QueryCompiler:
             except duckdb.SerializationException:  # DuckDB formats no tree of more than 256 levels.
                 if references.has_computed_path:
                     raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, "the query is nested too deeply") from None
-        return DuckDbQuery(sql, references, description_sql=description_sql)
+        return DuckDbQuery(sql, references, view_columns=view_columns, description_sql=description_sql)
+
+    def _apply_source_types(
+        self, sql: str, view_columns: tuple[tuple[str, tuple[Column, ...]], ...]
+    ) -> TypedQuery:
+        cache, key = self._context.translation_cache, (TypedQuery, sql, view_columns)
+        if query := cache.get(key):
+            return query
+        tables: dict[tuple[str, ...], Sequence[Column]] = {
+            (STATUS_SCHEMA, name): columns for name, columns in self._catalog.status_columns.items()
+        }
+        for name, columns in filter(all, view_columns):  # A view that is not loaded yet has no columns.
+            tables[name.lower(),] = tables[VIEW_SCHEMA, name.lower()] = columns
+        try:
+            query = apply_source_types(sql, tables)
+        except SqlError as error:
+            if error.state == SqlState.FEATURE_NOT_SUPPORTED:
+                self._raise_unknown_name(sql)
+            raise
+        cache.put(key, query, len(sql) + len(query.sql))
+        return query
+
+    def _raise_unknown_name(self, sql: str) -> None:
+        """Raise DuckDB's own error for a misspelled name. Its other errors may be due to stored text."""
+        try:
+            with translate_query_errors(), self._context.database.open_query_cursor() as cursor:
+                cursor.sql(sql)
+        except SqlError as error:
+            if error.state.startswith("427"):
+                raise
 
     def close(self) -> None:
         self._parser.close()

@@ -355,7 +355,10 @@ def _describe_relation(relation: duckdb.DuckDBPyRelation, references: QueryRefer
     if len(references.column_names) == len(names):
         names = [name or default for name, default in zip(references.column_names, names, strict=True)]
     return [
-        describe_column(name, duckdb_type) for name, duckdb_type in zip(names, relation.types, strict=True)
+        ResultColumn(name, pg_types.NUMERIC)
+        if index in references.numeric_indexes
+        else describe_column(name, duckdb_type)
+        for index, (name, duckdb_type) in enumerate(zip(names, relation.types, strict=True))
     ]
 
 

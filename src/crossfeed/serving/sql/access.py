@@ -44,6 +44,7 @@ class QueryReferences:
     Attributes:
         column_names: PostgreSQL's name for each result column, or None where DuckDB's is kept. Empty if
             the select list has a star.
+        numeric_indexes: The result columns that are the text of a plain `numeric`.
         is_deterministic: The result depends only on the views' rows and the time zone.
     """
 
@@ -54,6 +55,7 @@ class QueryReferences:
     needs_size_guard: bool = False
     is_deterministic: bool = True
     column_names: list[str | None] = field(default_factory=list)
+    numeric_indexes: frozenset[int] = frozenset()
 
     @property
     def needs_snapshot(self) -> bool:

@@ -11,8 +11,6 @@ from crossfeed.serving.sql.values.text_format import build_constant, parse_text,
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.pg_types import PgType
 
-# In DuckDB, FLOAT has 4 bytes and NUMERIC has 3 decimal places. Both would round PostgreSQL clients' values.
-_WIDENED_TYPES = {"float": "DOUBLE", "numeric": "DECIMAL(38,10)", "decimal": "DECIMAL(38,10)"}
 _CATALOG_NAMES = {
     "definitions",
     "information_schema",
@@ -65,10 +63,10 @@ def build_query_text(tokens: list[Token], literals: Sequence[str]) -> str:
             if not 0 <= _get_index(token) < len(literals):
                 raise SqlError(SqlState.UNDEFINED_PARAMETER, f"there is no parameter {token.text}")
             tokens[index] = Token(TokenKind.SYMBOL, literals[_get_index(token)] + " ")
-        elif keyword in _WIDENED_TYPES and (
+        elif keyword == "float" and (  # DuckDB's has 4 bytes.
             (previous == "::" and following != "(") or (previous == "as" and following in (")", "["))
         ):
-            tokens[index] = token._replace(text=_WIDENED_TYPES[keyword])
+            tokens[index] = token._replace(text="DOUBLE")
     return join_tokens(tokens)
 
 

@@ -1,10 +1,10 @@
 """Converts PostgreSQL's expression nodes, which its primnodes.h defines."""
 
-import re
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Mapping
 
 from crossfeed.serving.sql.analysis import tree
+from crossfeed.serving.sql.analysis.ascii_collation import check_ascii_function, convert_ascii_call
 from crossfeed.serving.sql.analysis.datums import decode_datum, find_string_literal
 from crossfeed.serving.sql.analysis.node_text import RawNode, decode_name
 from crossfeed.serving.sql.analysis.tree import Operation, OperationKind, Scalar
@@ -16,7 +16,6 @@ _JSONB_EXTRACT_PATH_OID = 3217
 # These collations all sort by bytes, but the second group knows only ASCII letters.
 _UNICODE_COLLATION_OIDS = ("100", "811")
 ASCII_COLLATION_OIDS = ("950", "951", "962")
-_READS_CHARACTER_CLASSES = re.compile(r"lower|upper|initcap|casefold|icn?like|regex|substring")
 _CLOCK_FUNCTIONS = ("now()", "transaction_timestamp()")
 # The overloads with two arguments, which these call with `current_date`.
 _AGE_OIDS = {"age(timestamp)": 2058, "age(timestamptz)": 1199}
@@ -131,7 +130,6 @@ class ScalarConverter(ABC):
             [value] = self._convert_scalars(node["args"])
             midnight = tree.ClockValue(value.type, "date")
             return tree.FunctionCall(pg_type, (midnight, value), self._catalog.get_function(oid))
-        _check_collation(node, function.name)
         # It is the planner that would reorder named arguments and add the defaults.
         arguments: dict[int, Scalar] = {
             index: tree.ServerValue(default_type, sql) for index, default_type, sql in function.defaults
@@ -141,14 +139,19 @@ class ScalarConverter(ABC):
                 index, argument = int(argument["argnumber"]), argument["arg"]
             arguments[index] = self._convert_scalar(argument)
         ordered = tuple(arguments[index] for index in range(len(arguments)))
-        return tree.FunctionCall(pg_type, ordered, function, is_variadic=node["funcvariadic"] == "true")
+        call = tree.FunctionCall(pg_type, ordered, function, is_variadic=node["funcvariadic"] == "true")
+        return self._apply_collation(node, call)
+
+    def _apply_collation(self, node: RawNode, call: tree.FunctionCall) -> tree.FunctionCall:
+        return (
+            convert_ascii_call(call, self._catalog) if node["inputcollid"] in ASCII_COLLATION_OIDS else call
+        )
 
     def _convert_operator(self, node: RawNode) -> tree.FunctionCall:
         operator = self._catalog.get_operator(int(node["opno"]))
-        _check_collation(node, operator.function.name)
-        pg_type = self._get_type(node["opresulttype"])
-        return tree.FunctionCall(
-            pg_type, self._convert_scalars(node["args"]), operator.function, operator.name
+        pg_type, arguments = self._get_type(node["opresulttype"]), self._convert_scalars(node["args"])
+        return self._apply_collation(
+            node, tree.FunctionCall(pg_type, arguments, operator.function, operator.name)
         )
 
     def _convert_operator_test(self, node: RawNode) -> Scalar:
@@ -156,7 +159,8 @@ class ScalarConverter(ABC):
             self._catalog.get_operator(int(node["opno"])),
             self._convert_scalars(node["args"]),
         )
-        _check_collation(node, operator.function.name)
+        if node["inputcollid"] in ASCII_COLLATION_OIDS:
+            check_ascii_function(operator.function.name)
         if node["node"] == "DISTINCTEXPR":
             return tree.OperatorTest(BOOL, arguments, operator, "DISTINCT")
         return tree.OperatorTest(BOOL, arguments, operator, "ANY" if node["useOr"] == "true" else "ALL")
@@ -263,8 +267,3 @@ class ScalarConverter(ABC):
     def _convert_field_selection(self, node: RawNode) -> Scalar:
         pg_type = self._get_type(node["resulttype"])
         return tree.FieldSelection(pg_type, (self._convert_scalar(node["arg"]),), int(node["fieldnum"]) - 1)
-
-
-def _check_collation(call: RawNode, function_name: str) -> None:
-    if call["inputcollid"] in ASCII_COLLATION_OIDS and _READS_CHARACTER_CLASSES.search(function_name):
-        raise_unsupported(f'{function_name} under the collation "C"')

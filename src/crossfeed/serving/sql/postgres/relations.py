@@ -11,10 +11,13 @@ from crossfeed.model.names import truncate_identifier
 from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import Column
 from crossfeed.model.types import SourceType, quote_identifier, quote_literal
+from crossfeed.planner.source_types.ascii_case import ASCII_TEXT
 from crossfeed.serving.wire.pg_types import TYPES_BY_OID, describe_column
 
 VARCHAR_TYPE = SourceType("other", "character varying")
 """Declares a source's column as `varchar`, for the analysis of a view's definition."""
+ASCII_VARCHAR_TYPE = SourceType("other", 'character varying COLLATE "C"')
+"""The same, for a column of the type `ASCII_TEXT`."""
 
 _SOURCE_TYPE_NAMES = {"citext": "citext", "char": "bpchar", "numeric": "numeric"}
 _SYSTEM_COLUMN_NAMES = {"cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"}
@@ -160,8 +163,10 @@ def _list_create_statements(relation: Relation, enum_names: Mapping[SourceType, 
 
 def _get_declared_type(column: Column, enum_names: Mapping[SourceType, str]) -> str:
     if source_type := column.source_type:
-        if source_type == VARCHAR_TYPE:
+        if source_type in (VARCHAR_TYPE, ASCII_VARCHAR_TYPE):
             return source_type.name
+        if source_type == ASCII_TEXT:
+            return 'text COLLATE "C"'
         if source_type.length:
             return f"character({source_type.length})"
         return enum_names.get(source_type) or _SOURCE_TYPE_NAMES.get(source_type.kind, "text")

@@ -5,13 +5,14 @@ emitter's values are plain text where the planner has a `SourceType`, so those a
 assigned on output.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import replace
 
 import msgspec
 
 from crossfeed.model.dialects import ASSIGN_TYPE_FUNCTION, ERASE_TYPE_FUNCTION
 from crossfeed.model.types import SourceType, quote_identifier, quote_literal
+from crossfeed.planner.source_types.ascii_case import ASCII_TEXT
 from crossfeed.planner.source_types.numerics import NUMERIC as NUMERIC_SOURCE_TYPE
 from crossfeed.planner.source_types.padding import PADDED_CHAR
 from crossfeed.planner.table_names import VIEW_SCHEMA
@@ -43,9 +44,16 @@ _DIFFERENCES = ("date_mi", "timestamp_mi", "timestamptz_mi")
 
 class ViewEmitter(QueryEmitter):
     def emit_view(
-        self, root: tree.Query, columns: Sequence[ResultColumn], enums: Mapping[str, SourceType]
+        self,
+        root: tree.Query,
+        columns: Sequence[ResultColumn],
+        enums: Mapping[str, SourceType],
+        ascii_names: Set[str],
     ) -> str:
-        """`enums` has the types of the inputs, by the qualified name that they are declared with."""
+        """`enums` has the types of the inputs, by the qualified name that they are declared with.
+
+        `ascii_names` are those of the `columns` in the collation `C`.
+        """
         subqueries = (part.query for part in walk_tree(root) if isinstance(part, tree.QuerySource | tree.Cte))
         for query in [root, *subqueries]:  # Where a reader needs their order, `InputOrder` has repeated it.
             if isinstance(query, tree.Select) and not (query.limit or query.offset or query.distinct_keys):
@@ -54,7 +62,8 @@ class ViewEmitter(QueryEmitter):
         if self._numbered_aliases:
             raise_unsupported(_INPUT_ORDER)
         items = (
-            f"{_format_column(column, value, enums)} AS {quote_identifier(column.name)}"
+            _format_column(column, value, enums, column.name in ascii_names)
+            + f" AS {quote_identifier(column.name)}"
             for column, value in zip(columns, rows.values, strict=True)
         )
         return f"{rows.with_sql}SELECT {', '.join(items)} {rows.clauses_sql}"
@@ -144,13 +153,17 @@ def _require_finite(time: Expression) -> str:
     return f"CASE WHEN isinf({time.sql}) THEN {INFINITY_ERROR} ELSE {time.sql} END"
 
 
-def _format_column(column: ResultColumn, value: Expression, enums: Mapping[str, SourceType]) -> str:
+def _format_column(
+    column: ResultColumn, value: Expression, enums: Mapping[str, SourceType], is_ascii: bool
+) -> str:
     """Return `value` in a stored type that a gateway serves as the type of `value`."""
     pg_type = value.type
     if value.precision and not value.scale_sql:
         return f"CAST({value.sql} AS {value.duckdb_type})"
     if isinstance(pg_type, EnumType):
         return _assign_type(value.sql, enums[f"{VIEW_SCHEMA}.{quote_identifier(pg_type.name)}"])
+    if is_ascii and pg_type.name in _TEXT_TYPES:
+        return _assign_type(value.sql, ASCII_TEXT)
     if pg_type.name == "bpchar" and (length := column.type_modifier - _MODIFIER_HEADER_BYTES) > 0:
         return _assign_type(build_equality_key(value), SourceType("char", length=length))
     if source_type := _SOURCE_TYPES.get(pg_type.name):

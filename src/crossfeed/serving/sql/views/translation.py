@@ -19,6 +19,7 @@ from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier
 from crossfeed.planner.postgres_tables import find_table_names
 from crossfeed.planner.sandbox import get_empty_sandbox
+from crossfeed.planner.source_types.ascii_case import ASCII_TEXT
 from crossfeed.planner.syntax import MAX_SQL_LENGTH, build_refusal
 from crossfeed.planner.table_names import VIEW_SCHEMA
 from crossfeed.serving.admission import Cancellation
@@ -29,7 +30,12 @@ from crossfeed.serving.sql.analysis.scalars import ASCII_COLLATION_OIDS
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
 from crossfeed.serving.sql.postgres.analyzer import Analysis, Analyzer, Caller
 from crossfeed.serving.sql.postgres.clock import ClockWordReplacer
-from crossfeed.serving.sql.postgres.relations import VARCHAR_TYPE, Relation, assign_enum_names
+from crossfeed.serving.sql.postgres.relations import (
+    ASCII_VARCHAR_TYPE,
+    VARCHAR_TYPE,
+    Relation,
+    assign_enum_names,
+)
 from crossfeed.serving.sql.postgres.server import PostgresServer
 from crossfeed.serving.sql.views.emitter import ViewEmitter, erase_type
 from crossfeed.serving.sql.views.rewrites import rewrite_for_planner
@@ -119,11 +125,10 @@ def _emit_view(analyzer: Analyzer, sql: str, tables: Sequence[InputTable]) -> Tr
         oid: Table(_format_input(tables_by_relation[relation]), relation.columns)
         for oid, relation in analysis.relations.items()
     }
-    _check_output_collations(analysis)
     query = convert_tree(analysis.tree_text, analysis.sql, analysis.catalog)
     emitter = ViewEmitter(query.catalog, TranslationContext(inputs, fetch_rows, _SETTINGS, ""))
     enums = {name: enum for enum, name in assign_enum_names(tables_by_relation).items()}
-    result = emitter.emit_view(query.root, analysis.columns, enums)
+    result = emitter.emit_view(query.root, analysis.columns, enums, _find_ascii_outputs(analysis))
     for oid, relation in analysis.relations.items():
         table = tables_by_relation[relation]
         for name, reason in table.refusals:
@@ -138,8 +143,9 @@ def _emit_view(analyzer: Analyzer, sql: str, tables: Sequence[InputTable]) -> Tr
     return translated
 
 
-def _check_output_collations(analysis: Analysis) -> None:
-    """A stored column has no collation, so its readers would compute `lower` under the default one."""
+def _find_ascii_outputs(analysis: Analysis) -> set[str]:
+    """Return the names of the outputs in the collation `C`, which their readers must use too."""
+    names = set()
     for entry, column in zip(
         parse_node_text(analysis.tree_text)["targetList"], analysis.columns, strict=False
     ):
@@ -147,10 +153,8 @@ def _check_output_collations(analysis: Analysis) -> None:
             key for key in entry["expr"] if key.endswith(("collid", "collOid")) and key != "inputcollid"
         )
         if any(entry["expr"][key] in ASCII_COLLATION_OIDS for key in fields):
-            raise ConfigError(
-                f'the collation "C" of the column "{column.name}" is not supported in a view',
-                "Remove COLLATE. Text sorts by code point without it.",
-            )
+            names.add(column.name)
+    return names
 
 
 def _get_relation(path: Sequence[str]) -> Relation:
@@ -159,9 +163,12 @@ def _get_relation(path: Sequence[str]) -> Relation:
 
 
 def _declare_columns(table: InputTable) -> tuple[Column, ...]:
+    varchar_types = {None: VARCHAR_TYPE, ASCII_TEXT: ASCII_VARCHAR_TYPE}
     return tuple(
-        Column(column.name, column.type, VARCHAR_TYPE)
-        if column.name in table.varchar_names and column.type == "VARCHAR" and not column.source_type
+        Column(column.name, column.type, varchar_types[column.source_type])
+        if column.name in table.varchar_names
+        and column.type == "VARCHAR"
+        and column.source_type in varchar_types
         else column
         for column in table.columns
     )

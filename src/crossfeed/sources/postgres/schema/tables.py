@@ -27,6 +27,10 @@ GENERATED_COLUMNS_VERSION = 180000
 """The first server version that can publish stored generated columns."""
 
 _RELATION_KINDS = {"v": "a view", "m": "a materialized view", "f": "a foreign table"}
+_ASCII_COLUMNS_QUERY = """
+SELECT attname FROM pg_attribute JOIN pg_collation c ON c.oid = attcollation
+WHERE attrelid = %s AND coalesce(collctype, to_jsonb(c) ->> 'colllocale') IN ('C', 'POSIX')
+"""
 _NAMES_QUERY = """
 SELECT nspname, relname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
 WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND nspname !~ '^pg_' AND nspname <> 'information_schema'
@@ -74,6 +78,7 @@ def describe_table(connection: Connection, name_parts: Sequence[str]) -> TableDe
         unsupported_columns,
         fallible_columns=fallible_columns,
         varchar_columns=varchar_columns,
+        ascii_columns=frozenset(item for (item,) in connection.query(_ASCII_COLUMNS_QUERY, [table.root.oid])),
     )
 
 
