@@ -54,11 +54,15 @@ class Relevance:
 
     def may_round_text(self, root: Node) -> bool:
         """Return False only if `root` converts no text to the type of a number beside it."""
-        parts = [part for part in iterate_parts(root) if "class" in part]
+        parts = list(iterate_parts(root))
+        has_using = any(part.get("using_columns") or part.get("ref_type") == "NATURAL" for part in parts)
+        parts = [part for part in parts if "class" in part]
         if any(FRACTION_PATTERN.fullmatch(Term(part).literal_text or "") for part in parts):
             return True
         type_names = {part.get("type_name", "").lower() for part in parts}
-        return (self._has_decimal or not type_names.isdisjoint(("decimal", "numeric"))) and any(
+        if not self._has_decimal and type_names.isdisjoint(("decimal", "numeric")):
+            return False
+        return has_using or any(
             part.get("subquery_type") == "ANY"
             or (
                 converts_operands(get_operator_name(part))

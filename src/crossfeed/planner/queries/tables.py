@@ -277,13 +277,15 @@ class _QueryRewriter:
         select = self._create_select(columns, tables, outer)
         for name in names:
             pair = [scope.find_column([name]) or UNKNOWN_COLUMNS for scope in (left_scope, right_scope)]
-            if _list_typed_values(pair) and (
-                node["ref_type"] == "ASOF"
-                or not select.compares_as_written(*(item.get_scalar() for item in pair))
-            ):
-                raise build_refusal(
-                    f'a join USING "{name}", which is a citext or a plain numeric,', "Write ON."
-                )
+            values = [item.value for item in pair if isinstance(item.value, Scalar)]
+            is_typed = bool(_list_typed_values(pair))
+            if len(values) == 2 and not (is_typed and node["ref_type"] == "ASOF"):
+                is_exact = select.compares_as_written(*values)
+            else:
+                is_exact = not is_typed
+            if not is_exact:
+                self._relevance.typed_names.add(name.lower())  # Text beside a `DECIMAL` would be rounded.
+                raise build_refusal(f'USING for the types of "{name}"', "Write the condition with ON.")
         node = node | {
             "left": left.syntax,
             "right": right.syntax,

@@ -290,6 +290,7 @@ REFUSED_QUERIES = [
     "SELECT max(COLUMNS('amo.*')) FROM pairs",
     "SELECT max(p).amount FROM pairs p",
     "SELECT count(*) FROM pairs a JOIN pairs b USING (name)",
+    "SELECT id FROM pairs JOIN (SELECT quote AS price FROM pairs) q USING (price)",
     "SELECT amount FROM pairs INTERSECT SELECT 10",
     "PIVOT pairs ON id IN (1) USING max(amount)",
     "SELECT approx_top_k(amount, 1) FROM pairs",
