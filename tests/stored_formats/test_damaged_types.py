@@ -1,4 +1,4 @@
-"""The views that the planner of release 0.4.0 has left wrong are rebuilt from their mirrors, and no others."""
+"""The views that release 0.4.0 has planned wrongly are rebuilt from their mirrors, and no others."""
 
 import pytest
 

@@ -69,7 +69,7 @@ def plan_postgres_sql(sql, **other_views):
         ("$1::int", "query parameter"),
         ("(SELECT count(*) FROM pg_catalog.pg_class)", "pg_catalog.pg_class does not exist"),
         ("(SELECT max(outline) FROM erp.sites)", '"outline" of erp.sites cannot be read'),
-        ('status COLLATE "C"', 'the collation "C" of the column "x"'),
+        ("""status COLLATE "C" ~* 'é'""", 'under the collation "C"'),
         (
             "(SELECT n FROM (SELECT order_id n FROM erp.orders o WHERE o.parent_id = orders.order_id) s)",
             "this reference from a subquery to an enclosing query is not supported",

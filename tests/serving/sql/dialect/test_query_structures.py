@@ -105,7 +105,7 @@ def test_source_types_keep_their_equality_and_order(reference, unsharded_gateway
         ("SELECT ARRAY[ia, ia] FROM typed", "several dimensions"),
         ("SELECT id FROM typed ORDER BY j::jsonb", "sorting or grouping by type jsonb"),
         ("SELECT id FROM typed TABLESAMPLE SYSTEM (1)", "TABLESAMPLE"),
-        ('SELECT upper(t COLLATE "C") FROM typed', 'collation "C"'),
+        ('SELECT initcap(t COLLATE "C") FROM typed', 'collation "C"'),
         ("SELECT t COLLATE pg_unicode_fast FROM typed", "collation"),
         ("SELECT b FROM customers a LEFT JOIN customers b ON false", "whole-row reference"),
         ("SELECT s.* FROM typed, LATERAL (SELECT i2 FROM customers GROUP BY CUBE (i2)) s", "grouping set"),

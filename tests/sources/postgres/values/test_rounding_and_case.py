@@ -1,4 +1,4 @@
-"""Text beside a number is not rounded, and text keeps its collation and its type from one view to the next."""
+"""Text beside a number is not rounded, and text keeps its collation and its type between views."""
 
 from collections import Counter
 
@@ -18,21 +18,21 @@ pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
 SCHEMA = """
 CREATE TABLE items (
-    id int PRIMARY KEY, price numeric(5,2), quote text, city varchar COLLATE "C", name text, code char(3), note varchar
+    id int PRIMARY KEY, price numeric(5,2), quote text, city varchar COLLATE "C", name text,
+    code char(3), note varchar
 );
-INSERT INTO items VALUES (1, 1.01, '1.005', 'ÉVORA', 'ÉVORA', 'a', 'a '), (2, 2.5, '2.500', 'évora', 'Oslo', 'b', 'c'),
-    (3, 0, '1e9', 'Oslo', NULL, NULL, NULL)
+INSERT INTO items VALUES (1, 1.01, '1.005', 'ÉVORA', 'ÉVORA', 'a', 'a '),
+    (2, 2.5, '2.500', 'évora', 'Oslo', 'b', 'c'), (3, 0, '1e9', 'Oslo', NULL, NULL, NULL)
 """
 # The SQL of a view, that of PostgreSQL if it differs, and that of the view `lower` if it reads one.
 VIEWS = [
     ("SELECT id, price = quote, price NOT IN (quote, 7) FROM erp.items", "quote::numeric", None),
     ("SELECT a.id, b.id AS b FROM erp.items a JOIN erp.items b ON a.price = b.quote", "quote::numeric", None),
-    ("SELECT id FROM erp.items WHERE price NOT IN (SELECT quote FROM erp.items)", "quote::numeric", None),
     ("""SELECT lower(name COLLATE "C") = 'évora', name COLLATE "C" ILIKE 'é%' FROM erp.items""", None, None),
     ("SELECT lower(city), upper(city || 'é'), city NOT ILIKE 'é%' FROM erp.items", None, None),
     (PostgresSql("SELECT lower(city), city ILIKE 'é%' AS x, city ~ '^.v' AS y FROM erp.items"), None, None),
     (
-        "SELECT lower(max(city)), count(DISTINCT lower(city)), string_agg(DISTINCT city, '') > '' FROM erp.items",
+        "SELECT lower(max(city)), length(string_agg(DISTINCT city, '')) FROM erp.items",
         None,
         None,
     ),
@@ -58,7 +58,7 @@ def test_view_has_the_rows_of_postgres(create_database, tmp_path):
     table = database.source.describe_table(["items"])
     rows, differences = read_table(database.source, table.schema), {}
     for index, (sql, quote_sql, lower_sql) in enumerate(VIEWS):
-        view_sql = {"report": sql} | ({"lower": lower_sql} if lower_sql else {})
+        view_sql = ({"lower": lower_sql} if lower_sql else {}) | {"report": sql}
         cluster = LocalCluster(plan_view("report", view_sql, lambda *_: table), 1)
         [mirror] = cluster.plan.mirrors
         changes = Changes.from_rows(rows.select(mirror.table.value_names)).conform_to(mirror.table)

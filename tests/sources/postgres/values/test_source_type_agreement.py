@@ -251,18 +251,22 @@ QUERIES = [
     "SELECT DISTINCT ON (name) id FROM pairs ORDER BY name, amount DESC NULLS LAST, id",
     "SELECT level FROM pairs UNION ALL SELECT 'internal' ORDER BY 1",
     "SELECT level FROM pairs EXCEPT SELECT level FROM pairs WHERE amount = 100 ORDER BY 1",
-    "SELECT id, rank() OVER (PARTITION BY name ORDER BY level), max(amount) OVER (ORDER BY id) FROM pairs ORDER BY 1",
-    "SELECT id, sum(amount) OVER w, lag(amount, 1, 0) OVER w < 20 FROM pairs WINDOW w AS (ORDER BY id) ORDER BY 1",
+    "SELECT id, rank() OVER (PARTITION BY name ORDER BY level), "
+    "max(amount) OVER (ORDER BY id) FROM pairs ORDER BY 1",
+    "SELECT id, sum(amount) OVER w, lag(amount, 1, 0) OVER w < 20 "
+    "FROM pairs WINDOW w AS (ORDER BY id) ORDER BY 1",
     "SELECT a.id, b.id FROM pairs a JOIN pairs b ON a.name = b.name AND a.amount < b.amount ORDER BY 1, 2",
     "SELECT count(*) FROM pairs a JOIN pairs b USING (level) WHERE level > 'public'",
     "SELECT id FROM pairs WHERE name IN (SELECT name FROM pairs WHERE id = 1) ORDER BY 1",
     "SELECT id FROM pairs WHERE amount > ALL (SELECT amount FROM pairs WHERE id < 3) ORDER BY 1",
-    "SELECT id FROM pairs p WHERE amount = (SELECT max(amount) FROM pairs q WHERE q.name = p.name) ORDER BY 1",
+    "SELECT id FROM pairs p "
+    "WHERE amount = (SELECT max(amount) FROM pairs q WHERE q.name = p.name) ORDER BY 1",
     "SELECT id FROM pairs p WHERE NOT EXISTS (SELECT 1 FROM pairs q WHERE q.level > p.level) ORDER BY 1",
     "WITH t (x, y) AS (SELECT amount + 1, level FROM pairs) SELECT max(x), max(y) FROM t",
     "WITH RECURSIVE t AS (SELECT amount FROM pairs WHERE id = 1 UNION ALL "
     "SELECT amount * 2 FROM t WHERE amount < 100) SELECT max(amount) FROM t",
-    "SELECT id, x FROM pairs, LATERAL (SELECT amount * 2 AS x) l WHERE x > 20 AND current_date > '2000-01-01' ORDER BY 1",
+    "SELECT id, x FROM pairs, LATERAL (SELECT amount * 2 AS x) l "
+    "WHERE x > 20 AND current_date > '2000-01-01' ORDER BY 1",
     "SELECT id FROM pairs, generate_series(10, 11) s(n) WHERE amount = n ORDER BY 1",
     "SELECT id FROM pairs JOIN (VALUES (10), (100)) v(n) ON amount = n ORDER BY 1",
     "SELECT max(x) FROM (VALUES ('9.5'::numeric), ('10.00000000001'::numeric)) v(x)",
@@ -306,8 +310,10 @@ def test_query_in_duckdbs_dialect_has_the_answer_of_postgres(database, tmp_path)
             return error.sqlstate, str(error)
 
     database.execute("""
-        CREATE TABLE pairs (id int PRIMARY KEY, amount numeric, level level, name citext, price numeric(5,2), quote text);
-        INSERT INTO pairs VALUES (1, 9.5, 'secret', 'a', 1.01, '1.005'), (2, 10.4, 'public', 'B', 2.5, '2.500'),
+        CREATE TABLE pairs (
+            id int PRIMARY KEY, amount numeric, level level, name citext, price numeric(5,2), quote text);
+        INSERT INTO pairs VALUES
+            (1, 9.5, 'secret', 'a', 1.01, '1.005'), (2, 10.4, 'public', 'B', 2.5, '2.500'),
             (3, 100, 'internal', 'A', 0, '1e9'), (4, 10, 'public', 'b', NULL, NULL),
             (5, 10.00, 'secret', 'C', NULL, NULL), (6, NULL, 'secret', 'c', NULL, NULL)""")
     with Gateway(tmp_path) as gateway, gateway.connect(options=DUCKDB_OPTIONS) as connection:
