@@ -5,11 +5,13 @@ from msgspec.structs import replace
 from crossfeed.catalog.reconciliation import reconcile_catalog, store_catalog
 from crossfeed.cli.drop import drop_stored_state
 from crossfeed.cluster.configuration.statements import decide_statements
+from crossfeed.cluster.coordinator.builds.phases import set_builds
 from crossfeed.config.loader import load_config
 from crossfeed.config.sql_views import CreateView, DropViews, SqlView
+from crossfeed.storage.group_record import GroupRecord, Live
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.storage.records import CATALOG_KEY, Catalog, read_catalog, read_view_snapshot
+from crossfeed.storage.records import CATALOG_KEY, Catalog, get_view_key, read_catalog, read_view_snapshot
 from tests.cli.support import write_config
 
 
@@ -50,11 +52,17 @@ class StoredCatalog:
     def reconcile_sources(self, *blocked_shards):
         self._write_catalog(reconcile_catalog(self.config, *self._read_state(), blocked_shards))
 
+    def publish_builds(self):
+        """Store records in which every build has a version."""
+        for group, definitions in self.read_catalog().collect_groups().items():
+            record = set_builds(GroupRecord(group, 1), definitions, ())
+            record = replace(record, outputs=dict.fromkeys(record.outputs, Live(1)))
+            OwnedRecord.acquire(
+                self.storage.metadata, get_view_key(group), GroupRecord, lambda _, new=record: new
+            )
+
     def drop_view(self, name):
         drop_stored_state(self.config, name, (), lambda message: None)
-
-    def update_catalog(self, **fields):
-        self._write_catalog(replace(self.read_catalog(), **fields))
 
     def _read_state(self):
         return self.storage.pipeline_id, read_view_snapshot(self.storage.metadata)

@@ -4,12 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from crossfeed.cli.check import check_pipeline
-from crossfeed.cluster.coordinator.builds.phases import set_builds
 from crossfeed.model.positions import Checkpoint, Position
-from crossfeed.storage.group_record import GroupRecord, Live
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import open_existing_storage
-from crossfeed.storage.records import CaptureRecord, ShardId, get_view_key
+from crossfeed.storage.records import CaptureRecord, ShardId
 from crossfeed.storage.segments import Stream
 from tests.catalog.support import StoredCatalog, build_create_statement, build_drop_statement
 from tests.cli.support import execute_sql
@@ -50,10 +48,7 @@ def test_drop_names_the_reader_in_the_file(catalog):
 def test_old_build_keeps_the_clock_after_the_edit_of_its_last_reader(catalog):
     assert catalog.execute_statements(CLOCK_STATEMENT) == [None]
     old = catalog.read_catalog().definitions[-1]
-    record = replace(
-        set_builds(GroupRecord(old.group, 1), {old.build: old}, ()), outputs={old.build: Live(1)}
-    )
-    OwnedRecord.acquire(catalog.storage.metadata, get_view_key(old.group), GroupRecord, lambda stored: record)
+    catalog.publish_builds()
     catalog.execute_statements(build_create_statement("recent", "SELECT id FROM east.orders"))
     catalog.reconcile_sources()
     assert old in catalog.read_catalog().definitions

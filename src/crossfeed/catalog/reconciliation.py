@@ -2,8 +2,7 @@
 
 import dataclasses
 import logging
-import re
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -31,6 +30,12 @@ from crossfeed.catalog.outdated_plans import (
 from crossfeed.catalog.planning_errors import is_caused_by_change
 from crossfeed.catalog.position_scopes import assign_position_scopes
 from crossfeed.catalog.source_catalog import SourceCatalog, merge_tables
+from crossfeed.catalog.star_expansion import (
+    find_expanded_builds,
+    list_narrower_builds,
+    list_readers,
+    reads_new_column,
+)
 from crossfeed.catalog.table_growth import find_outgrown_builds, measure_row_counts, update_estimates
 from crossfeed.config.definitions import extract_definitions, merge_definitions, select_file_views
 from crossfeed.config.pipeline import Config
@@ -65,12 +70,7 @@ from crossfeed.storage.records import (
     read_view_snapshot,
 )
 
-_STAR_PATTERN = re.compile(r"\*|\bcolumns\b|(^|\()\s*from\b", re.IGNORECASE)  # A false match costs a plan.
 _logger = logging.getLogger(__name__)
-
-
-def list_read_columns(mirrors: Iterable[Mirror]) -> set[tuple[str, str]]:
-    return {(item.table.label, column.name) for item in mirrors for column in item.table.value_columns}
 
 
 class _Reconciliation:
@@ -101,14 +101,22 @@ class _Reconciliation:
             self._definitions.append(definition)
         self._definitions = narrow_shared_mirrors(self._definitions, stored)
 
-    def find_added_columns(self) -> None:
-        """Mark the builds whose `*` stands for other columns now. One whose source is unreachable stays."""
-        for item in self._definitions:
-            if _STAR_PATTERN.search(self._config.view_sql.get(item.name, "")) and self._is_current(item):
-                with suppress(CrossfeedError):
-                    plan = plan_build(self._config, item.name, item.build, self._sources).plan
-                    if not list_read_columns(plan.mirrors) <= list_read_columns(item.list_read_mirrors()):
-                        self._outdated_builds.add(item.build)
+    def find_added_columns(self, names: Collection[str]) -> None:
+        """Mark the builds of `names`, and of their inputs and readers, whose `*` has other columns now."""
+        if names:
+            current = list(filter(self._is_current, self._definitions))
+            self._outdated_builds |= find_expanded_builds(
+                names, current, self._config.view_sql, self._sources, self._plan_build
+            )
+
+    def _list_related_views(self) -> set[str]:
+        """Return the views that an added build may have expanded differently than their own builds."""
+        names = set[str]()
+        for name, added in self._added.items():
+            names |= find_references(name, self._config.view_sql).view_names
+            if any(reads_new_column(added, item) for item in self._list_kept_builds(name)):
+                names |= list_readers(name, self._definitions)
+        return names - self._added.keys()
 
     def add_error_columns(self) -> None:
         """Replace each build of an earlier release that lacks an error column, has a blocking error, or
@@ -130,6 +138,8 @@ class _Reconciliation:
     def create_catalog(self, blocked_shards: Collection[ShardId]) -> Catalog:
         outgrown = find_outgrown_builds(self._stored)
         self._definitions = [self._replan_build(d) if d.build in outgrown else d for d in self._definitions]
+        self._plan_missing_builds()
+        self.find_added_columns(self._list_related_views())
         self._plan_missing_builds()
         # A new plan has the current schemas, which must not be mixed with older ones in one log.
         for shard_id in sorted({*blocked_shards, *merge_tables(self._added.values())}):
@@ -153,6 +163,10 @@ class _Reconciliation:
             for item in self._definitions
         ]
         added = choose_origins(self._config, self._added.values(), self._definitions, self._stored)
+        narrower_builds = list_narrower_builds(
+            [*(item for item in definitions if item.build in kept), *added]
+        )
+        added = [replace(item, narrower_builds=narrower_builds) for item in added]
         added, next_build = assign_groups(
             self._config, added, self._definitions, self._stored, self._next_build, default_names
         )
@@ -250,7 +264,8 @@ class _Reconciliation:
         builds = [item for item in self._definitions if item.name == name]
         builds = [item for item in builds if not (item.is_shared_mirror or item.is_removed)]
         published = [item for item in builds if self._stored.is_published(item.build)][-1:]
-        is_replaced = name in self._added or any(map(self._is_current, published))
+        is_restored = any(map(self._is_current, published)) and not self._is_current(builds[-1])
+        is_replaced = name in self._added or is_restored
         return published + [item for item in builds[-1:] if not is_replaced and item not in published]
 
     def _is_current(self, definition: ViewDefinition) -> bool:
@@ -393,6 +408,7 @@ def reconcile_catalog(
     expands_stars: bool = False,
     upgrades_plans: bool = False,
     sql_views: SqlViews | None = None,
+    redefined_views: Collection[str] = (),
 ) -> Catalog:
     """Return the catalog for `config`. Only new and edited views need their sources, and nothing is written.
 
@@ -400,6 +416,7 @@ def reconcile_catalog(
     does a view that is planned again because a table in one of the `blocked_shards` has been altered, or,
     with `expands_stars`, because a table of which it selects `*` has a new column, or, with
     `upgrades_plans`, because this release has cell errors for more of its columns, or blocks on fewer.
+    Without `expands_stars`, that is checked only for `redefined_views` and the views related to a new build.
     `sql_views` take the place of the stored ones, but the result's `applied` is still that of `stored`.
     """
     previous = None
@@ -410,8 +427,7 @@ def reconcile_catalog(
         previous = add_sql_views(merge_definitions(config, applied.definitions), applied.sql_views)
         config = add_sql_views(config, applied.sql_views if sql_views is None else sql_views)
     reconciliation = _Reconciliation(config.add_clock_source(reads_clock), previous, pipeline_id, stored)
-    if expands_stars:
-        reconciliation.find_added_columns()
+    reconciliation.find_added_columns(config.served_views if expands_stars else redefined_views)
     if upgrades_plans:
         reconciliation.add_error_columns()
     return reconciliation.create_catalog(blocked_shards)

@@ -77,6 +77,8 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         reused_names: The relations of `plan` that earlier builds have added to the group.
         drop_count: The entry of `Catalog.drop_counts` for `name`, when the build was added.
         input_digests: By name, the `sql_digest` of each view that it reads, also indirectly.
+        narrower_builds: The builds that, when this one was added, were being replaced since a `*` has more
+            columns. They disagree with it, although their digests may be equal.
         scan_builds: By table label, the result of `get_scan_build` for a mirror that was copied or repaired.
         min_scan_builds: By table label, the least scan build of a mirror that may supply the view's rows.
             Like `input_digests`, it is None in a build of release 0.4 until a coordinator has started.
@@ -110,6 +112,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
     is_default_group: bool = False
     drop_count: int = 0
     input_digests: dict[str, str] | None = None
+    narrower_builds: frozenset[int] = frozenset()
     scan_builds: dict[str, int] = {}
     min_scan_builds: dict[str, int] | None = None
 

@@ -5,7 +5,7 @@ from contextlib import closing
 
 from msgspec.structs import replace
 
-from crossfeed.catalog.reconciliation import list_read_columns
+from crossfeed.catalog.star_expansion import list_read_columns
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableDescription

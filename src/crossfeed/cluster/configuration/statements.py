@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from crossfeed.catalog.digests import find_sql_digest
 from crossfeed.catalog.reconciliation import plan_build, reconcile_catalog
 from crossfeed.catalog.source_catalog import SourceCatalog
+from crossfeed.catalog.star_expansion import may_have_star
 from crossfeed.cluster.transport.messages import ViewsChanged
 from crossfeed.config.definitions import select_file_views
 from crossfeed.config.pipeline import Config
@@ -76,11 +77,11 @@ def _plan_statements(
                 # No gateway can run this query, so only the planner can check it.
                 trial = add_sql_views(config, views, [statement.name])
                 plan_build(trial, statement.name, 0, SourceCatalog(trial, pipeline_id))
-    if views == applied.sql_views:
-        return stored.catalog
+    created = (item for item in statements if isinstance(item, CreateView) and not item.skips_existing)
+    star_names = [item.name for item in created if item.view.is_materialized and may_have_star(item.view.sql)]
     catalog = stored.catalog
-    if add_sql_views(config, views).views != add_sql_views(config, applied.sql_views).views:
-        catalog = reconcile_catalog(config, pipeline_id, stored, sql_views=views)
+    if star_names or add_sql_views(config, views).views != add_sql_views(config, applied.sql_views).views:
+        catalog = reconcile_catalog(config, pipeline_id, stored, sql_views=views, redefined_views=star_names)
     return replace(catalog, applied=replace(applied, sql_views=views))
 
 

@@ -35,10 +35,13 @@ class ViewBuilds(NamedTuple):
 
 def is_disagreeing(reader: ViewDefinition, input_build: ViewDefinition) -> bool:
     """A frozen `input_build` is stale until it is replaced, so a later `reader` need not wait for that."""
-    digest = (reader.input_digests or {}).get(input_build.name, input_build.sql_digest)
-    return digest != input_build.sql_digest and not (
-        input_build.is_frozen and input_build.build < reader.build
+    digest = (reader.input_digests or {}).get(input_build.name)
+    if digest is None or (input_build.is_frozen and input_build.build < reader.build):
+        return False
+    has_other_columns = (
+        reader.build in input_build.narrower_builds or input_build.build in reader.narrower_builds
     )
+    return digest != input_build.sql_digest or has_other_columns
 
 
 class SwapPlanner:
