@@ -42,11 +42,14 @@ from crossfeed.storage.export_record import EXPORT_RECORD_PREFIX
 from crossfeed.storage.file_lock import acquire_file_lock
 from crossfeed.storage.history import HISTORY_KEYS
 from crossfeed.storage.marker import has_object, list_lost_pipelines
+from crossfeed.storage.object_store import MARKER_NAME
 from crossfeed.storage.owned_record import OwnedRecord, read_record
+from crossfeed.storage.ownership import check_no_coordinator, read_last_restore
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_id_file import delete_id_files, read_id_files
 from crossfeed.storage.pipeline_storage import (
     PipelineStorage,
+    format_metadata_location,
     open_each_bucket,
     open_existing_storage,
     open_pipeline_objects,
@@ -181,6 +184,7 @@ def _try_drop_lost_pipelines(
         if not has_dropped:
             acquire_file_lock(config.local_directory / "run.lock", "`crossfeed run`")
         with suppress(TransientError):  # A full disk must not keep the slots.
+            _check_not_in_use(config, pipeline_id)
             objects.put(_STARTED_DROP_NAME, b"1")
         for source in sources:
             source.drop()
@@ -197,8 +201,23 @@ def _try_drop_lost_pipelines(
     return has_dropped
 
 
+def _check_not_in_use(config: Config, pipeline_id: str) -> None:
+    """Raise `ConfigError` if the pipeline continues with another metadata store."""
+    objects = open_pipeline_objects(config.storage, pipeline_id)
+    last_restore = read_last_restore(objects)
+    if last_restore and last_restore.metadata_location != format_metadata_location(config):
+        raise last_restore.build_error(pipeline_id)
+    if has_object(objects, MARKER_NAME):
+        check_no_coordinator(objects, pipeline_id)
+
+
 def _resolve_view_name(config: Config, storage: PipelineStorage, name: str, stored: Sequence[str]) -> str:
     if known_name := match_name(name, {*stored, *config.views}):
+        if known_name not in stored and known_name not in config.served_views:
+            raise ConfigError(
+                f"view {known_name!r} has `served = false`, so it has no rows of its own to load again",
+                "Drop the served views that read it.",
+            )
         return known_name
     # An interrupted drop has removed the view from the catalog, but has not released its sources.
     records = [

@@ -1,27 +1,28 @@
 """`crossfeed restore`: rebuilds lost or outdated metadata from the objects."""
 
-import time
 from collections.abc import Callable
 
 import msgspec
 
-from crossfeed.cluster.runtime.lease import LEASE_DURATION, check_leases_are_idle
+from crossfeed.cluster.runtime.lease import check_leases_are_idle
 from crossfeed.cluster.runtime.recovery import recover_if_outdated
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.file_lock import acquire_file_lock
-from crossfeed.storage.history import read_copied_values, read_history, read_history_copy
+from crossfeed.storage.history import RESTORE_KEY, find_copied_value, read_history, read_history_copy
 from crossfeed.storage.object_store import MARKER_NAME
+from crossfeed.storage.ownership import check_no_coordinator
 from crossfeed.storage.pipeline_storage import (
     format_metadata_location,
     has_pipeline,
+    list_pipeline_ids,
     open_pipeline_objects,
     open_storage,
     read_marker_locations,
     recreate_pipeline,
 )
-from crossfeed.storage.records import CATALOG_KEY, PIPELINE_KEY, Catalog, PipelineRecord
+from crossfeed.storage.records import CATALOG_KEY, FORMAT_VERSION, PIPELINE_KEY, Catalog, PipelineRecord
 
 _RUNNING_HINT = "Stop every node, and run the command again. A second pipeline must start with empty storage."
 
@@ -41,27 +42,30 @@ def restore_metadata(config: Config, pipeline_id: str | None, confirm_restore: C
     if storage and not read_history(storage.metadata, copy).needs_recovery:
         print(f"Nothing to restore: the metadata of pipeline {pipeline_id} is current.")
         return
-    if (values := read_copied_values(objects)) is None:
+    encoded = find_copied_value(objects, PIPELINE_KEY)
+    record = msgspec.msgpack.decode(encoded, type=PipelineRecord) if encoded else None
+    if record is None or record.format_version != FORMAT_VERSION:
         raise ConfigError(
             f"{config.storage.url} has no copy of the records of pipeline {pipeline_id} in this format",
             "Restore a backup of the metadata store, or run `crossfeed drop`.",
         )
-    confirm_restore(_describe_pipeline(pipeline_id, values.get(CATALOG_KEY)))
+    if len(record.extra_bucket_urls) != len(config.storage.extra_buckets):
+        raise ConfigError(
+            f"pipeline {pipeline_id} has {len(record.extra_bucket_urls)} storage.extra_buckets",
+            f"List them, or their copies, in this order: {record.extra_bucket_urls}.",
+        )
+    confirm_restore(_describe_pipeline(pipeline_id, find_copied_value(objects, CATALOG_KEY)))
     if storage:
         check_leases_are_idle(storage.metadata)
-    else:
-        time.sleep(LEASE_DURATION)
-    if read_history_copy(objects) != copy:
-        raise ConfigError(
-            f"pipeline {pipeline_id} is running: it commits to {config.storage.url}", _RUNNING_HINT
-        )
+    check_no_coordinator(objects, pipeline_id)
     location = format_metadata_location(config)
     _check_logs_are_unread(config, pipeline_id, has_moved=locations.get(pipeline_id) != location)
-    record = msgspec.msgpack.decode(values[PIPELINE_KEY], type=PipelineRecord)
+    if storage:
+        storage.metadata.commit_transaction({}, {RESTORE_KEY: b"1"})
     restored = recover_if_outdated(storage or recreate_pipeline(config, record))
     objects.put(MARKER_NAME, location.encode())
     if restored.first_epoch:
-        print(f"Restored pipeline {pipeline_id}. Its nodes go on from their last commit.")
+        print(f"Restored pipeline {pipeline_id}. Each view is served once it has caught up with its sources.")
     else:
         print(f"The objects of pipeline {pipeline_id} are incomplete, so its nodes load every view again.")
 
@@ -73,6 +77,11 @@ def _choose_pipeline(config: Config, pipeline_id: str | None, locations: dict[st
     )
     if len(candidates) == 1:
         return candidates[0]
+    if not locations and (pipeline_ids := list_pipeline_ids(config.storage)):
+        raise ConfigError(
+            f"{config.storage.url} has only a part of the objects of pipeline {', '.join(pipeline_ids)}",
+            "List all storage.extra_buckets in their original order. A backup needs a copy of each of them.",
+        )
     if not locations:
         raise ConfigError(
             f"{config.storage.url} has no pipeline", "Mount its volume, or correct storage.url."

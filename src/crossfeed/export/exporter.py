@@ -10,6 +10,7 @@ from uuid import uuid4
 import pyarrow as pa
 from msgspec.structs import replace
 
+from crossfeed.cluster.runtime.restoration import catch_up_export_record
 from crossfeed.cluster.stored_rows.stored_flat_view import StoredFlatView
 from crossfeed.config.export import ExportConfig
 from crossfeed.export.change_data import ChangeFile, check_column_names, write_change_files
@@ -25,7 +26,7 @@ from crossfeed.storage.layers import PieceKind
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.record_copies import RecordCopier
+from crossfeed.storage.record_copies import RecordCopier, list_record_copies
 from crossfeed.storage.records import ViewRecord, read_view_snapshot
 
 # Each commit may compact this many files, plus this multiple of what it deleted. Keeping up takes 1.5.
@@ -49,6 +50,7 @@ class TableExporter:
         def claim(stored: ExportRecord | None) -> ExportRecord:
             if stored and stored.epoch > epoch:
                 raise FencedError(f"a later exporter owns {config.url}")
+            stored = catch_up_export_record(storage.objects, copies, stored)
             return replace(stored, epoch=epoch) if stored else ExportRecord(epoch, str(uuid4()))
 
         self.view_name = view_name
@@ -56,8 +58,12 @@ class TableExporter:
         self._storage = storage
         self._limits = limits or FileLimits()
         self._clock = clock
-        self._record = OwnedRecord.acquire(storage.metadata, get_export_key(config.url), ExportRecord, claim)
-        self._copier = RecordCopier(storage.objects, get_export_key(config.url))
+        key = get_export_key(config.url)
+        copies = list_record_copies(storage.objects, key)[key]
+        self._record = OwnedRecord.acquire(storage.metadata, key, ExportRecord, claim)
+        self._copier = RecordCopier(storage.objects, key)
+        # Epochs repeat after the restore of a backup of the metadata.
+        self._copy_writer = copies[-1].writer + epoch if copies and copies[-1].writer >= epoch else epoch
         self._copied_head: tuple[str, ExportedVersion | None] | None = None
         self._monotonic_clock = monotonic_clock
         retention_time = self._record.value.retention_time or self._record.value.pinned_at or time.time()
@@ -126,7 +132,7 @@ class TableExporter:
     def _copy_record(self) -> None:
         record = self._record.value
         if (record.table_id, record.head) != self._copied_head:
-            self._copier.write_copy(record.epoch, record)
+            self._copier.write_copy(self._copy_writer, record)
             self._copied_head = (record.table_id, record.head)
 
     def _get_retention_time(self) -> float:

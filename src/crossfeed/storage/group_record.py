@@ -54,6 +54,7 @@ class GroupRecord(msgspec.Struct, frozen=True, tag=True):
         errors: By build, for the views that have any.
         excluded_builds: The views whose plans are not in the dataflow.
         needs_step: A view has joined since the last step. One that constant rows drive has no fill.
+        withheld_until: After `crossfeed restore`, a view is published only with later `Cursor.complete_at`.
     """
 
     group: int
@@ -70,6 +71,7 @@ class GroupRecord(msgspec.Struct, frozen=True, tag=True):
     errors: dict[int, ViewErrors] = {}
     excluded_builds: frozenset[int] = frozenset()
     needs_step: bool = False
+    withheld_until: float = 0.0
 
     @staticmethod
     def from_view_record(record: ViewRecord) -> "GroupRecord":

@@ -16,36 +16,48 @@ Whoever finds the metadata outdated stores `OUTDATED_KEY`, after which no node c
 lease. A copy also holds the committed values, so recovery usually restores those. If it cannot, it starts the
 next *era*, whose epochs, writer numbers, versions and generations exceed all that the lost commits can have
 had. A process ends at either recovery.
+
+`crossfeed restore` cannot tell current objects from a backup of them, which records nothing of the lost
+commits. So it takes its epoch from the clock, and versions continue above that (see `get_version_base`).
 """
 
 import re
 import secrets
+import time
 import zlib
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
-from msgspec.structs import astuple, replace
+from msgspec.structs import astuple
 
 from crossfeed.model.concurrency import map_concurrently
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import TransientError, UnreadableObjectError
 from crossfeed.storage.encoding import encode_header, read_header
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.records import FORMAT_VERSION, PIPELINE_KEY, PipelineRecord
+from crossfeed.storage.records import HistoryRecord as HistoryRecord
 
 HISTORY_KEY = f"{PIPELINE_KEY}-history"
 OUTDATED_KEY = f"{PIPELINE_KEY}-outdated"
 """Its value is the highest `HistoryRecord` that is known to have existed."""
+RESTORE_KEY = f"{PIPELINE_KEY}-restore"
+"""Exists until the recovery that `crossfeed restore` has requested ends."""
 PREPARED_KEY = "prepared-commit"
 UNCOPIED_CATALOG_KEY = "uncopied-catalog"
 """Exists while a restore would find an earlier catalog. No capture may then begin to omit a table."""
 CONFIRMATION_KEY = "leases/coordinator-confirmation"
 """Only a store that has every commit which readers can have seen accepts a write of this key."""
-HISTORY_KEYS = (HISTORY_KEY, OUTDATED_KEY, PREPARED_KEY, UNCOPIED_CATALOG_KEY)
+HISTORY_KEYS = (HISTORY_KEY, OUTDATED_KEY, RESTORE_KEY, PREPARED_KEY, UNCOPIED_CATALOG_KEY)
 NUMBERS_PER_ERA = 10**12
 """Of epochs, writers and versions."""
 GENERATIONS_PER_ERA = 10**6
+EPOCH_MARGIN = 1000
+"""Epochs and writers that have written no object may follow the last one that has."""
+_SECONDS_PER_MARGIN = 5
+"""A view has fewer than `EPOCH_MARGIN` versions in this time."""
 COPY_DIRECTORY = "history"
 _COPY_PATTERN = re.compile(rf"{COPY_DIRECTORY}/(\d+)-(\d+)-(\d+)-(\d+)-\w+")
 
@@ -58,28 +70,6 @@ class OutdatedMetadataError(TransientError):
             "the metadata store has lost commits, as after the restore of a backup",
             "The next node that starts recovers the pipeline from its objects.",
         )
-
-
-class HistoryRecord(msgspec.Struct, frozen=True, order=True):
-    """Counts the commits.
-
-    Attributes:
-        first_epoch: The one at which the records were last restored from the objects, or 0.
-        epoch: That of the coordinator.
-        sequence: 0 until a recovery has finished.
-    """
-
-    era: int = 0
-    first_epoch: int = 0
-    epoch: int = 0
-    sequence: int = 0
-
-    @property
-    def is_recovering(self) -> bool:
-        return (self.era > 0 or self.first_epoch > 0) and self.sequence == 0
-
-    def increment_sequence(self) -> "HistoryRecord":
-        return replace(self, sequence=self.sequence + 1)
 
 
 class CopyContents(msgspec.Struct, frozen=True):
@@ -108,6 +98,7 @@ class HistoryState(NamedTuple):
     record: HistoryRecord
     revision: int
     lost_record: HistoryRecord | None
+    is_restore_requested: bool = False
 
     @property
     def needs_recovery(self) -> bool:
@@ -117,6 +108,16 @@ class HistoryState(NamedTuple):
 def get_era(number: int) -> int:
     """Return the era of an epoch or a writer number."""
     return number // NUMBERS_PER_ERA
+
+
+def compute_clock_number(era: int) -> int:
+    """Return an epoch or a writer number above those of `era` that nothing has recorded."""
+    return era * NUMBERS_PER_ERA + int(time.time() // _SECONDS_PER_MARGIN) * EPOCH_MARGIN
+
+
+def get_version_base(epoch: int) -> int:
+    """Return the number above which the coordinator of `epoch` starts the versions of a view."""
+    return epoch - epoch % EPOCH_MARGIN
 
 
 def read_history(metadata: MetadataStore, known: HistoryRecord = HistoryRecord()) -> HistoryState:  # noqa: B008
@@ -130,6 +131,7 @@ def read_history(metadata: MetadataStore, known: HistoryRecord = HistoryRecord()
         record,
         history.revision if history else ABSENT,
         max(known, lost_record or known) if record < known else lost_record,
+        RESTORE_KEY in entries,
     )
 
 
@@ -173,22 +175,22 @@ def write_history_copy(
     return name
 
 
+def find_last_commit(objects: ObjectStore) -> tuple[HistoryRecord, str] | None:
+    """Return the record and the name of the last copy that is not a recovery's, if its era has one."""
+    copies = list_history_copies(objects)
+    commits = (item for item in copies if item[0].era == copies[-1][0].era and not item[0].is_recovering)
+    return max(commits, default=None)
+
+
 def read_copied_values(objects: ObjectStore) -> dict[str, bytes] | None:
     """Return the values of the last commit, or None if its era has none, or they are in another format.
 
     Raises `UnreadableObjectError`.
     """
-
-    def read_contents(name: str) -> CopyContents | None:
-        data = zlib.decompress(read_header(objects, name, bytes)[0])
-        return msgspec.msgpack.decode(data, type=CopyContents | None)
-
-    copies = list_history_copies(objects)
-    names = [name for record, name in copies if record.era == copies[-1][0].era and not record.is_recovering]
-    if not names or (last := read_contents(names[-1])) is None:
+    if (commit := find_last_commit(objects)) is None or (last := _read_contents(objects, commit[1])) is None:
         return None
-    earlier_names = list(set(last.locations.values()))
-    earlier = dict(zip(earlier_names, map_concurrently(read_contents, earlier_names), strict=True))
+    names = list(set(last.locations.values()))
+    earlier = dict(zip(names, map_concurrently(lambda n: _read_contents(objects, n), names), strict=True))
     values = dict(last.values)
     for key, name in last.locations.items():
         contents = earlier[name]
@@ -196,3 +198,17 @@ def read_copied_values(objects: ObjectStore) -> dict[str, bytes] | None:
         values[key] = contents.values[key]
     pipeline = msgspec.msgpack.decode(values[PIPELINE_KEY], type=PipelineRecord)
     return values if pipeline.format_version == FORMAT_VERSION else None
+
+
+def find_copied_value(objects: ObjectStore, key: str) -> bytes | None:
+    """Return the value of `key` in the newest copy that has it and is readable."""
+    for _, name in reversed(list_history_copies(objects)):
+        with suppress(UnreadableObjectError):
+            if (contents := _read_contents(objects, name)) and key in contents.values:
+                return contents.values[key]
+    return None
+
+
+def _read_contents(objects: ObjectStore, name: str) -> CopyContents | None:
+    data = zlib.decompress(read_header(objects, name, bytes)[0])
+    return msgspec.msgpack.decode(data, type=CopyContents | None)

@@ -56,6 +56,12 @@ class PipelineGuard:
         self.check_pipeline()
         roll_forward(self._storage.metadata, self._read_state(), self._copy)
 
+    def check_history_copy(self) -> None:
+        """Raise `OutdatedMetadataError` if the object store promptly shows a later history."""
+        self._start_copy_read()
+        if self._read_state().needs_recovery:
+            raise OutdatedMetadataError
+
     async def check_continuously(self) -> None:
         """Leave no gap, so that a standby can replace a dead coordinator while the object store is down."""
         while True:

@@ -14,7 +14,7 @@ from crossfeed.config.pipeline import METADATA_FILE_NAME, Config, StorageConfig
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.etcd import EtcdMetadataStore
 from crossfeed.storage.etcd_client import Credentials, create_tls_context
-from crossfeed.storage.history import HISTORY_KEYS, OUTDATED_KEY, HistoryRecord, read_history
+from crossfeed.storage.history import HISTORY_KEYS, OUTDATED_KEY, RESTORE_KEY, HistoryRecord, read_history
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore, SqliteMetadataStore
 from crossfeed.storage.object_store import MARKER_NAME, LocalObjectStore, ObjectNotFoundError, ObjectStore
 from crossfeed.storage.owned_record import read_record
@@ -73,6 +73,7 @@ def recreate_pipeline(config: Config, record: PipelineRecord) -> PipelineStorage
         **dict.fromkeys(HISTORY_KEYS),
         PIPELINE_KEY: msgspec.msgpack.encode(record),
         OUTDATED_KEY: msgspec.msgpack.encode(HistoryRecord()),
+        RESTORE_KEY: b"1",
     }
     if metadata.commit_transaction({PIPELINE_KEY: ABSENT}, writes) is None:
         raise ConfigError("another process has created a pipeline in the metadata store")

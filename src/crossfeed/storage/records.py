@@ -94,6 +94,28 @@ class PipelineRecord(msgspec.Struct, frozen=True):
         return self.format_version < FORMAT_VERSION or self.migration_step_index is not None
 
 
+class HistoryRecord(msgspec.Struct, frozen=True, order=True):
+    """Counts the commits.
+
+    Attributes:
+        first_epoch: The one at which the records were last restored from the objects, or 0.
+        epoch: That of the coordinator.
+        sequence: 0 until a recovery has finished.
+    """
+
+    era: int = 0
+    first_epoch: int = 0
+    epoch: int = 0
+    sequence: int = 0
+
+    @property
+    def is_recovering(self) -> bool:
+        return (self.era > 0 or self.first_epoch > 0) and self.sequence == 0
+
+    def increment_sequence(self) -> "HistoryRecord":
+        return replace(self, sequence=self.sequence + 1)
+
+
 class Backfill(msgspec.Struct, frozen=True):
     """One scan of a table, shared by the `builds` that started together.
 
@@ -134,6 +156,11 @@ class Backfill(msgspec.Struct, frozen=True):
             return []
         return [self.stream.get_name(sequence) for sequence in range(1, self.stream.next_sequence)]
 
+    def list_object_names(self) -> list[str]:
+        """Return the chunks, and the descriptors if the scan must go on."""
+        needs_descriptors = self.is_resumable and self.chunk_count is not None and not self.is_stored
+        return self.list_chunk_names() + ([self.stream.get_name(0)] if needs_descriptors else [])
+
     def matches(self, build: int, table_name: str, repair_number: int) -> bool:
         return build in self.builds and (self.table.name, self.repair_number) == (table_name, repair_number)
 
@@ -143,6 +170,19 @@ class TableGap(msgspec.Struct, frozen=True):
 
     offset: LogOffset
     cause: str
+
+
+class LogCoverage(msgspec.Struct, frozen=True):
+    """What a log is captured for.
+
+    Attributes:
+        digest: Of the tables and the builds of the last session.
+        history: That of the metadata store when `digest` changed, after that session's catalog was applied.
+    """
+
+    digest: str
+    table_names: tuple[str, ...]
+    history: HistoryRecord
 
 
 class CaptureRecord(msgspec.Struct, frozen=True):
@@ -167,6 +207,7 @@ class CaptureRecord(msgspec.Struct, frozen=True):
         unknown_lag_cause: See `Cursor`.
         last_offsets: By `database_id`, the `collect_last_offsets` of the last new log or edit of the URL.
         previous_url_digests: The URLs whose slots the active capture has yet to release, for its successor.
+        coverage: None until a session of release 0.5 has started.
     """
 
     writer: int
@@ -191,6 +232,7 @@ class CaptureRecord(msgspec.Struct, frozen=True):
     last_repair: RepairSummary | None = None
     last_offsets: dict[str, int] = {}
     previous_url_digests: frozenset[str] = frozenset()
+    coverage: LogCoverage | None = None
 
     def collect_last_offsets(self) -> dict[str, int]:
         """Return, by `database_id`, an offset that no slot of this pipeline has been advanced beyond."""

@@ -24,7 +24,6 @@ from crossfeed.storage.fencing import FencedMetadataStore, acquire_fence
 from crossfeed.storage.history import (
     CONFIRMATION_KEY,
     HISTORY_KEY,
-    HISTORY_KEYS,
     OUTDATED_KEY,
     PREPARED_KEY,
     UNCOPIED_CATALOG_KEY,
@@ -38,8 +37,9 @@ from crossfeed.storage.history import (
     read_history,
     write_history_copy,
 )
-from crossfeed.storage.marker import StorageMismatchError, check_marker
+from crossfeed.storage.marker import StorageMismatchError, check_marker, has_object
 from crossfeed.storage.metadata_store import ABSENT, MAX_TRANSACTION_KEY_COUNT, HistoryCopyError
+from crossfeed.storage.ownership import PROBE_NAME
 from crossfeed.storage.pipeline_guard import PipelineGuard
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
@@ -52,8 +52,11 @@ from crossfeed.storage.records import (
 from crossfeed.storage.serving_records import SERVED_GROUP_PREFIX, SERVED_RECORD_PREFIX
 
 _VISIBLE_PREFIXES = (VIEWS_PREFIX, SERVED_RECORD_PREFIX, SERVED_GROUP_PREFIX)
-_MAX_BATCH_KEY_COUNT = MAX_TRANSACTION_KEY_COUNT - len(HISTORY_KEYS)
+_MAX_BATCH_KEY_COUNT = MAX_TRANSACTION_KEY_COUNT - 4
+"""A commit also has the fence, `HISTORY_KEY`, `OUTDATED_KEY` and `PREPARED_KEY`."""
 _RETRY_DELAY = 0.25
+_MAX_UNCHECKED_GAP = 2.0
+"""After a longer time without a copy, `crossfeed restore` may have moved the pipeline."""
 _KEPT_COPY_COUNT = 8
 """A listing is not atomic, so it could miss both a new copy and its deleted predecessor."""
 _logger = logging.getLogger(__name__)
@@ -101,6 +104,7 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
         self._uncopied_count = self._copied_count = 0  # Of the transactions that skipped the phases.
         self._is_object_store_checked = False
         self._is_copy_pending = False
+        self._copied_at = time.monotonic()
         self.object_store_error: str | None = None
         # The check has applied a commit that readers may have seen. Any other must not be applied later.
         self._fenced.delete(PREPARED_KEY)
@@ -142,6 +146,15 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
             copies = list_history_copies(self._storage.objects)[:-_KEPT_COPY_COUNT]
             old_names = {name for record, name in copies if record < last_copy.record}
             self._storage.objects.delete(list(old_names.difference(last_copy.locations.values())))
+
+    def answer_probe(self) -> None:
+        """Show a command that has another metadata store that the pipeline is running. See `ownership`."""
+        if self._is_idle() and has_object(self._storage.objects, PROBE_NAME):
+            self._schedule_copy()
+            self._storage.objects.delete([PROBE_NAME])
+
+    def _is_idle(self) -> bool:
+        return time.monotonic() - self._copied_at > _MAX_UNCHECKED_GAP
 
     def _schedule_copy(self) -> None:
         with self._queue_lock:
@@ -229,6 +242,8 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
         if not self._is_object_store_checked:
             with self._translate_errors():
                 self._check_object_store()
+        elif self._is_idle():
+            PipelineGuard(self._storage).check_history_copy()
         while True:
             state = self._state or self._read_state()
             record = replace(state.record.increment_sequence(), epoch=self._epoch)
@@ -248,8 +263,10 @@ class TwoPhaseMetadataStore(FencedMetadataStore):
         flag = None if parent else self.get(UNCOPIED_CATALOG_KEY)
         contents = self._build_contents(writes, parent)
         try:
+            started_at = time.monotonic()
             with self._translate_errors():
                 name = write_history_copy(self._storage.objects, record, contents)
+            self._copied_at = started_at
             self.object_store_error = None
             with self._confirmation_lock:
                 self._visible_record = record.increment_sequence()

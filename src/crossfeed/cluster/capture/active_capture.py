@@ -13,6 +13,7 @@ from crossfeed.catalog.source_catalog import merge_tables
 from crossfeed.cluster.capture.backfill import BackfillError
 from crossfeed.cluster.capture.coordinator_client import CoordinatorClient
 from crossfeed.cluster.capture.counters import CaptureTotals
+from crossfeed.cluster.capture.coverage import compute_coverage_digest
 from crossfeed.cluster.capture.heads import HeadService
 from crossfeed.cluster.capture.identity import (
     drop_logs_of_moved_shards,
@@ -41,6 +42,7 @@ from crossfeed.cluster.configuration.reload import ConfigWatcher
 from crossfeed.cluster.runtime.backoff import Backoff
 from crossfeed.cluster.runtime.lease import Lease
 from crossfeed.cluster.runtime.node import Node, RepeatedErrorLog
+from crossfeed.cluster.runtime.restoration import catch_up_capture_record
 from crossfeed.cluster.transport.messages import CaptureReport, HeadRead
 from crossfeed.cluster.transport.record_relay import get_batch_duration
 from crossfeed.cluster.transport.view_relay import ViewFollower
@@ -57,12 +59,12 @@ from crossfeed.model.errors import (
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Source
 from crossfeed.sources.registry import create_source
-from crossfeed.storage.history import UNCOPIED_CATALOG_KEY
+from crossfeed.storage.history import UNCOPIED_CATALOG_KEY, compute_clock_number, get_era, read_history
 from crossfeed.storage.marker import check_marker
 from crossfeed.storage.object_store import LARGE_PROBE_SIZE, ObjectStoreError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.record_copies import RecordCopier
-from crossfeed.storage.records import CaptureRecord, ShardId, ViewDefinition, ViewSnapshot
+from crossfeed.storage.records import CaptureRecord, LogCoverage, ShardId, ViewDefinition, ViewSnapshot
 from crossfeed.storage.segments import Segment, Stream
 from crossfeed.storage.temporary_files import translate_full_disk
 
@@ -125,6 +127,7 @@ class ActiveCapture:
         self._last_success_at = time.monotonic()
         self._state_unreadable_since: float | None = None
         self._has_stopped = threading.Event()
+        self._is_record_current = False
         empty = CaptureRecord(0, Stream(f"{shard_id.key}/log"), Stream(f"{shard_id.key}/state"))
         self._record = OwnedRecord.acquire(
             node.storage.metadata,
@@ -246,6 +249,8 @@ class ActiveCapture:
 
     def _run_session(self, views: ViewSnapshot) -> None:
         """Capture until the catalog needs other tables or another backfill."""
+        if not self._is_record_current:
+            self._catch_up_record()
         tables = self._get_tables(views)
         if not tables:
             self._release_source()
@@ -273,6 +278,30 @@ class ActiveCapture:
                     has_other_tables = views.catalog != catalog and self._get_tables(views) != tables
                     if has_other_tables or not set(runnable) <= set(session.requests):
                         return
+
+    def _catch_up_record(self) -> None:
+        """The metadata may be a backup that lacks only this shard's last writes."""
+        storage, stored = self._node.storage, self._record.value
+        check_marker(storage)
+        try:
+            record = catch_up_capture_record(storage.objects, self._shard_id, stored)
+        except ObjectStoreError as error:
+            if not self._config.storage.extra_buckets:
+                raise
+            # A listing needs both of the shard's buckets, and the log needs only one.
+            _logger.warning("continuing from the record in the metadata store: %s", error)
+            record = replace(stored, writer=max(stored.writer, compute_clock_number(get_era(stored.writer))))
+        if record != stored:
+            self._record.write(record)
+        self._is_record_current = True
+
+    def _store_coverage(self, tables: list[TableSchema], views: ViewSnapshot) -> None:
+        """The catalog of `views` must have its copy. See `coverage`."""
+        record, digest = self._record.value, compute_coverage_digest(tables, views, self._shard_id)
+        if record.coverage is None or record.coverage.digest != digest:
+            history = read_history(self._node.storage.metadata).record
+            coverage = LogCoverage(digest, tuple(table.name for table in tables), history)
+            self._record.write(replace(record, coverage=coverage))
 
     def _reset_backoff_if_repaired(self) -> None:
         if has_finished_scans(self._record.value):
@@ -303,6 +332,7 @@ class ActiveCapture:
             )
         check_marker(self._node.storage)
         self._wait_for_catalog_copy()
+        self._store_coverage(tables, views)
         store = self._node.storage.objects
         names = [table.name for table in tables]
         database_id = verify_identity(self._source, names, self._record, self._node.storage.metadata)
@@ -485,7 +515,8 @@ class ActiveCapture:
                     len(record.backfills),
                 )
                 if (
-                    state != collected_state
+                    self._is_record_current
+                    and state != collected_state
                     and time.monotonic() - collected_at >= _GARBAGE_COLLECTION_INTERVAL * scale
                 ):
                     names = storage.objects.list_names(self._shard_id.key)

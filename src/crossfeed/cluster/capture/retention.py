@@ -13,6 +13,7 @@ from crossfeed.storage.history import NUMBERS_PER_ERA, get_era
 from crossfeed.storage.records import (
     Backfill,
     CaptureRecord,
+    Cursor,
     ShardId,
     TableGap,
     ViewDefinition,
@@ -229,24 +230,26 @@ def release_consumed(record: CaptureRecord, views: ViewSnapshot, shard_id: Shard
         for item in backfills
         for request in requests
         if request.is_served_by(item)
-        and not _has_passed_start(views.records.get(request.build), shard_id, item)
+        and not has_passed_start(views.records.get(request.build), shard_id, item)
     ]
     for definition in find_readers(views, shard_id):
         if views.list_uncopied_mirrors(definition):
             needed_sequences.append(0)
-        elif (view := views.records.get(definition.build)) and (
-            shard_id.key not in view.repair_causes or shard_id.key in view.repair_tables
-        ):
-            initial_copy_cursors = [
-                cursor for initial_copy in view.initial_copies.values() for cursor in initial_copy.cursors
-            ]
-            cursors = view.cursors or initial_copy_cursors
-            needed_sequences += [cursor.sequence for cursor in cursors if cursor.shard_id == shard_id]
+        elif view := views.records.get(definition.build):
+            needed_sequences += [cursor.sequence for cursor in list_needed_cursors(view, shard_id)]
     first_sequence = max(record.log.first_sequence, min(needed_sequences, default=record.log.next_sequence))
     return replace(record, backfills=backfills, log=replace(record.log, first_sequence=first_sequence))
 
 
-def _has_passed_start(view: ViewRecord | None, shard_id: ShardId, backfill: Backfill) -> bool:
+def list_needed_cursors(view: ViewRecord, shard_id: ShardId) -> list[Cursor]:
+    """Return where the mirror set goes on in the shard's log, apart from its backfills."""
+    if shard_id.key in view.repair_causes and shard_id.key not in view.repair_tables:
+        return []
+    cursors = view.cursors or [cursor for item in view.initial_copies.values() for cursor in item.cursors]
+    return [cursor for cursor in cursors if cursor.shard_id == shard_id]
+
+
+def has_passed_start(view: ViewRecord | None, shard_id: ShardId, backfill: Backfill) -> bool:
     """A build keeps its first backfills until it is published, which an error can delay without bound."""
     if view is None or not view.cursors or backfill.repair_number:
         return False

@@ -14,6 +14,7 @@ from crossfeed.cluster.coordinator.builds.upgrades import request_upgrade_repair
 from crossfeed.cluster.coordinator.catalog_owner import CatalogOwner
 from crossfeed.cluster.coordinator.commits.group_store import GroupStore, open_group_record
 from crossfeed.cluster.coordinator.commits.history_cleanup import (
+    answer_probes,
     confirm_history_periodically,
     delete_earlier_eras,
     delete_old_copies,
@@ -113,6 +114,7 @@ class _ActiveCoordinator:
             )
             tasks.create_task(serving.run())
             tasks.create_task(confirm_history_periodically(self._storage))
+            tasks.create_task(answer_probes(self._storage))
             tasks.create_task(delete_old_copies(self._storage))
             tasks.create_task(delete_earlier_eras(self._storage))
             tasks.create_task(self._clock.store_periodically(self._storage.metadata))

@@ -25,23 +25,28 @@ from crossfeed.cluster.runtime.lease import (
     LEASE_DURATION,
 )
 from crossfeed.cluster.runtime.restoration import (
-    EPOCH_MARGIN,
-    find_missing_log,
     list_capture_objects,
     restore_capture_records,
     restore_export_records,
+    withhold_views,
 )
 from crossfeed.cluster.transport.messages import Attempt
 from crossfeed.model.errors import FencedError, TransientError, UnreadableObjectError
 from crossfeed.storage.definition_records import DEFINITIONS_PREFIX, DefinitionProblem, store_problem
 from crossfeed.storage.fencing import FencedMetadataStore
 from crossfeed.storage.history import (
+    EPOCH_MARGIN,
     GENERATIONS_PER_ERA,
     HISTORY_KEY,
     NUMBERS_PER_ERA,
     OUTDATED_KEY,
     PREPARED_KEY,
+    RESTORE_KEY,
     HistoryRecord,
+    HistoryState,
+    compute_clock_number,
+    find_copied_value,
+    find_last_commit,
     get_era,
     read_copied_values,
     read_history,
@@ -52,6 +57,8 @@ from crossfeed.storage.history import (
 from crossfeed.storage.marker import check_marker
 from crossfeed.storage.metadata_store import MAX_TRANSACTION_KEY_COUNT, MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord, read_record
+from crossfeed.storage.ownership import LastRestore, read_last_restore, write_last_restore
+from crossfeed.storage.packed_records import encode_group_record
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
     CAPTURE_RECORD_PREFIX,
@@ -63,6 +70,7 @@ from crossfeed.storage.records import (
     Catalog,
     LeaseRecord,
     ShardId,
+    get_view_key,
     read_capture_records,
     read_view_snapshot,
 )
@@ -85,12 +93,19 @@ def recover_if_outdated(storage: PipelineStorage) -> PipelineStorage:
             roll_forward(storage.metadata, state, copy)
             return dataclasses.replace(storage, era=state.record.era, first_epoch=state.record.first_epoch)
         check_marker(storage, adds_marker=False)
+        last_restore = None if state.is_restore_requested else read_last_restore(storage.objects)
+        if last_restore and last_restore.record > state.record:
+            if read_history(storage.metadata).revision != state.revision:
+                continue  # That restore has just run in this metadata store.
+            raise last_restore.build_error(storage.pipeline_id)
         if state.lost_record is None:
             metadata = FencedMetadataStore(storage.metadata, HISTORY_KEY, state.revision)
             with suppress(FencedError):
+                if state.is_restore_requested:
+                    write_last_restore(storage.objects, LastRestore(state.record, storage.metadata_location))
                 write_history_copy(storage.objects, state.record)
                 recover_records = _restore_records if state.record.first_epoch else _reset_records
-                recover_records(dataclasses.replace(storage, metadata=metadata), state.record)
+                recover_records(dataclasses.replace(storage, metadata=metadata), state)
             continue
         time.sleep(LEASE_DURATION)
         if read_history_copy(storage.objects) != copy:
@@ -101,7 +116,8 @@ def recover_if_outdated(storage: PipelineStorage) -> PipelineStorage:
             record = HistoryRecord(max(state.record.era, lost_record.era, copy.era) + 1)
             # The application of the last copied commit has incremented the record once more.
             if copy.increment_sequence() >= max(state.record, lost_record) and copy.epoch:
-                record = HistoryRecord(copy.era, *[copy.epoch + EPOCH_MARGIN] * 2)
+                min_epoch = compute_clock_number(copy.era) if latest.is_restore_requested else 0
+                record = HistoryRecord(copy.era, *[max(copy.epoch + EPOCH_MARGIN, min_epoch)] * 2)
             writes = {HISTORY_KEY: msgspec.msgpack.encode(record), OUTDATED_KEY: None, PREPARED_KEY: None}
             storage.metadata.commit_transaction({HISTORY_KEY: state.revision}, writes)
 
@@ -139,30 +155,37 @@ def delete_objects_of_earlier_eras(storage: PipelineStorage) -> None:
         )
 
 
-def _restore_records(storage: PipelineStorage, record: HistoryRecord) -> None:
+def _restore_records(storage: PipelineStorage, state: HistoryState) -> None:
     """Write the records that the objects have. If they are incomplete, go on with a new era."""
-    metadata, objects = storage.metadata, storage.objects
+    metadata, objects, record = storage.metadata, storage.objects, state.record
     exports = restore_export_records(objects)
     lease = read_record(metadata, EXPORTER_LEASE_KEY, LeaseRecord)
     exporter_epoch = max([lease.epoch if lease else 0, *(item.epoch for item in exports.values())])
     _release_leases(metadata, record.epoch, exporter_epoch + EPOCH_MARGIN)
     _replace_records(metadata, [], {key: msgspec.msgpack.encode(item) for key, item in exports.items()})
     try:
-        if (values := read_copied_values(objects)) is None:
+        if (commit := find_last_commit(objects)) is None or (values := read_copied_values(objects)) is None:
             raise UnreadableObjectError("the last commit has no copy of its records", "")
         del values[PIPELINE_KEY]
         _replace_records(metadata, [VIEWS_PREFIX, SERVING_PREFIX, DEFINITIONS_PREFIX], values)
-        captures = restore_capture_records(objects)
-        encoded = {shard_id.key: msgspec.msgpack.encode(item) for shard_id, item in captures.items()}
-        _replace_records(metadata, [CAPTURE_RECORD_PREFIX], encoded)
-        if shard_id := find_missing_log(read_view_snapshot(metadata), captures):
-            raise UnreadableObjectError(f"{shard_id.key} lacks the end of its log", "")
+        views = read_view_snapshot(metadata).select_mirror_sets()
+        captures = restore_capture_records(objects, views, commit[0])
     except UnreadableObjectError as error:
         _logger.error("the records cannot be restored from the objects: %s", error.message)
         metadata.commit_transaction({}, {HISTORY_KEY: msgspec.msgpack.encode(HistoryRecord(record.era + 1))})
         return
-    metadata.commit_transaction({}, {HISTORY_KEY: msgspec.msgpack.encode(record.increment_sequence())})
+    encoded = {shard_id.key: msgspec.msgpack.encode(item) for shard_id, item in captures.items()}
+    if state.is_restore_requested:
+        groups = withhold_views(read_view_snapshot(metadata), captures.values(), time.time())
+        encoded |= {get_view_key(item.group): encode_group_record(item) for item in groups}
+    _replace_records(metadata, [CAPTURE_RECORD_PREFIX], encoded)
+    _finish_recovery(metadata, record)
     _logger.warning("%s. Its records have been restored from the objects", _CAUSE)
+
+
+def _finish_recovery(metadata: MetadataStore, record: HistoryRecord) -> None:
+    writes = {HISTORY_KEY: msgspec.msgpack.encode(record.increment_sequence()), RESTORE_KEY: None}
+    metadata.commit_transaction({}, writes)
 
 
 def _replace_records(metadata: MetadataStore, prefixes: Sequence[str], values: Mapping[str, bytes]) -> None:
@@ -182,7 +205,7 @@ def _release_leases(metadata: MetadataStore, epoch: int, exporter_epoch: int) ->
     metadata.commit_transaction({}, writes | {COORDINATOR_FENCE_KEY: msgspec.msgpack.encode(epoch)})
 
 
-def _reset_records(storage: PipelineStorage, record: HistoryRecord) -> None:
+def _reset_records(storage: PipelineStorage, state: HistoryState) -> None:
     """The listings find the builds and the shards that only the lost commits had."""
     _logger.error(
         "%s, as after the restore of a backup. Every view is loaded again, and %s. An export that "
@@ -190,7 +213,8 @@ def _reset_records(storage: PipelineStorage, record: HistoryRecord) -> None:
         _CAUSE,
         _DEFINITIONS_NOTICE,
     )
-    metadata, objects, epoch = storage.metadata, storage.objects, record.era * NUMBERS_PER_ERA
+    metadata, objects, record = storage.metadata, storage.objects, state.record
+    epoch = compute_clock_number(record.era) if state.is_restore_requested else record.era * NUMBERS_PER_ERA
     _release_leases(metadata, epoch, epoch)
     listed_ids = list_capture_objects(objects).keys()
     for shard_id in listed_ids | read_capture_records(metadata).keys():
@@ -199,14 +223,15 @@ def _reset_records(storage: PipelineStorage, record: HistoryRecord) -> None:
     last_build = max(map(int, filter(str.isdecimal, directories)), default=0)
 
     def remove_builds(stored: Catalog | None) -> Catalog:
-        catalog = stored or Catalog()
+        copied = None if stored else find_copied_value(objects, CATALOG_KEY)
+        catalog = msgspec.msgpack.decode(copied, type=Catalog) if copied else stored or Catalog()
         return replace(catalog.replace_builds(()), next_build=max(catalog.next_build, last_build + 1))
 
     OwnedRecord.acquire(metadata, CATALOG_KEY, Catalog, remove_builds)
     for key in [*metadata.get_prefix(VIEW_RECORD_PREFIX), *metadata.get_prefix(SERVING_PREFIX)]:
         metadata.delete(key)
     store_problem(metadata, DefinitionProblem("the restored pipeline", _DEFINITIONS_NOTICE, is_pending=True))
-    metadata.commit_transaction({}, {HISTORY_KEY: msgspec.msgpack.encode(replace(record, sequence=1))})
+    _finish_recovery(metadata, record)
 
 
 def _reset_capture_record(storage: PipelineStorage, shard_id: ShardId, era: int) -> None:

@@ -8,21 +8,26 @@
 
 So each is at least as new as what any reader, view or source has seen of it. It may never have been
 committed, but then it continues the last committed value, and its objects were written before it.
+
+Only the coordinator's commits make a backup of the metadata outdated. One that has the last of those can
+still lack a capture's or an export's writes, so their owners compare them with the objects at a takeover.
 """
 
 import logging
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Mapping
 from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from crossfeed.cluster.capture.retention import abandon_log
+from crossfeed.cluster.capture.coverage import fit_record_to_views, list_loading_shards
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import UnreadableObjectError
 from crossfeed.storage.encoding import read_header
 from crossfeed.storage.export_record import EXPORT_RECORD_PREFIX, ExportRecord
+from crossfeed.storage.group_record import Building, GroupRecord
+from crossfeed.storage.history import EPOCH_MARGIN, HistoryRecord
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.record_copies import RecordCopy, list_record_copies
 from crossfeed.storage.records import CAPTURE_RECORD_PREFIX, CaptureRecord, ShardId, ViewSnapshot
@@ -30,8 +35,6 @@ from crossfeed.storage.segments import is_stream_name, parse_stream_name, read_s
 
 RecordT = TypeVar("RecordT")
 
-EPOCH_MARGIN = 1000
-"""Epochs and writers that have written no object may follow the last one that has."""
 _THREAD_COUNT = 16
 _logger = logging.getLogger(__name__)
 
@@ -44,15 +47,19 @@ def list_capture_objects(objects: ObjectStore) -> dict[ShardId, set[str]]:
     return names
 
 
-def restore_capture_records(objects: ObjectStore) -> dict[ShardId, CaptureRecord]:
-    """A shard whose log lacks an object gets a new log."""
+def restore_capture_records(
+    objects: ObjectStore, views: ViewSnapshot, history_copy: HistoryRecord
+) -> dict[ShardId, CaptureRecord]:
+    """Return records whose logs cover `views`, which are from `history_copy`, or lead to their repair.
+
+    Raises `UnreadableObjectError` if a log ends before a view's position.
+    """
 
     def restore_record(shard_id: ShardId) -> CaptureRecord | None:
         shard_names = names.get(shard_id, set())
-        if (record := _read_last_record(objects, shard_id, shard_names, copies[shard_id.key])) is None:
+        copied = _read_last_copy(objects, copies[shard_id.key], CaptureRecord)
+        if (record := _read_last_record(objects, shard_id, shard_names, copied)) is None:
             return None
-        if record.checkpoint and not shard_names.issuperset(_iterate_log_names(record)):
-            record = abandon_log(record, "the restored log lacks an object")
         writers = [parse_stream_name(name)[2] for name in shard_names]
         return replace(record, writer=max([record.writer, *writers]) + EPOCH_MARGIN)
 
@@ -60,7 +67,67 @@ def restore_capture_records(objects: ObjectStore) -> dict[ShardId, CaptureRecord
     paths = [key.split("/") for key in copies]
     shard_ids = list(names.keys() | {ShardId(source, int(shard)) for _, source, shard in paths})
     records = zip(shard_ids, map_in_threads(restore_record, shard_ids, _THREAD_COUNT), strict=True)
-    return {shard_id: record for shard_id, record in records if record}
+    captures = {shard_id: record for shard_id, record in records if record}
+    if shard_id := _find_missing_log(views, captures):
+        raise UnreadableObjectError(f"{shard_id.key} lacks the end of its log", "")
+    return {
+        shard_id: fit_record_to_views(record, views, shard_id, history_copy, names.get(shard_id, ()))
+        for shard_id, record in captures.items()
+    }
+
+
+def catch_up_capture_record(objects: ObjectStore, shard_id: ShardId, stored: CaptureRecord) -> CaptureRecord:
+    """Return the later of `stored` and the objects' record, with a writer number that no object has.
+
+    The caller must own `stored`, and must not have started a session from it.
+    """
+    names = list(filter(is_stream_name, objects.list_names(shard_id.key)))
+    copies = list_record_copies(objects, shard_id.key)[shard_id.key]
+    copied = _read_last_copy(objects, copies, CaptureRecord)
+    known = max(stored, copied or stored, key=_get_progress)
+    record = _read_last_record(objects, shard_id, names, known) or known
+    last_writer = max([-1, *(item.writer for item in copies), *(parse_stream_name(n)[2] for n in names)])
+    return replace(
+        record, writer=stored.writer if last_writer < stored.writer else last_writer + EPOCH_MARGIN
+    )
+
+
+def _get_log_writer(record: CaptureRecord) -> int:
+    """Return the writer of the last session. `record.writer` also rises with each takeover."""
+    return record.log.writers[-1][1] if record.log.writers else 0
+
+
+def _get_progress(record: CaptureRecord) -> tuple[int, ...]:
+    """Order the records of one shard."""
+    offset = record.checkpoint.position.log_offset if record.checkpoint else (0, 0)
+    sequences = (record.log.next_sequence, record.state.next_sequence)
+    return (record.first_generation, _get_log_writer(record), *sequences, *offset)
+
+
+def catch_up_export_record(
+    objects: ObjectStore, copies: list[RecordCopy], stored: ExportRecord | None
+) -> ExportRecord | None:
+    """Return the last of `copies` if it has a version of its table that `stored` lacks, or else `stored`."""
+    copied = _read_last_copy(objects, copies, ExportRecord)
+    if copied is None or copied.head is None:
+        return stored
+    heads = {**stored.missing_heads, stored.table_id: stored.head} if stored else {}
+    head = heads.get(copied.table_id)
+    return stored if head and head.table_version >= copied.head.table_version else copied
+
+
+def withhold_views(views: ViewSnapshot, captures: Collection[CaptureRecord], now: float) -> list[GroupRecord]:
+    """Return the groups with every view unpublished, until its sources have been probed again.
+
+    Its next version is then in a new range, and at or after all positions that a lost commit can have had.
+    """
+    mirror_sets = [item for group in views.groups.values() for item in group.mirror_sets.values()]
+    times = [cursor.complete_at for item in mirror_sets for cursor in item.cursors]
+    withheld_until = min(now, max([0.0, *times, *(item.complete_at for item in captures)]))
+    return [
+        replace(group, outputs=dict.fromkeys(group.outputs, Building()), withheld_until=withheld_until)
+        for group in views.groups.values()
+    ]
 
 
 def restore_export_records(objects: ObjectStore) -> dict[str, ExportRecord]:
@@ -82,24 +149,28 @@ def _read_last_copy(
     return None
 
 
-def find_missing_log(views: ViewSnapshot, captures: Mapping[ShardId, CaptureRecord]) -> ShardId | None:
+def _find_missing_log(views: ViewSnapshot, captures: Mapping[ShardId, CaptureRecord]) -> ShardId | None:
     """Return a shard whose log ends before a view's cursor, as in a copy of the bucket that is not atomic."""
-    records = [*views.records.values(), *views.mirror_records.values()]
-    for cursor in (cursor for record in records for cursor in record.latest.cursors):
-        if (capture := captures.get(cursor.shard_id)) is None:
-            return cursor.shard_id
-        checkpoint = capture.checkpoint
-        end = checkpoint.position.log_offset if checkpoint else (capture.first_generation, 0)
-        if cursor.sequence > capture.log.next_sequence or cursor.position.log_offset > end:
-            return cursor.shard_id
-    return None
+    ends = {shard_id.key: capture.log.next_sequence for shard_id, capture in captures.items()}
+    shard_ids = {shard_id.key: shard_id for shard_id in captures}
+    for record in views.records.values():
+        for cursor in record.cursors or [c for item in record.initial_copies.values() for c in item.cursors]:
+            if (capture := captures.get(cursor.shard_id)) is None:
+                return cursor.shard_id
+            checkpoint = capture.checkpoint
+            end = checkpoint.position.log_offset if checkpoint else (capture.first_generation, 0)
+            if cursor.sequence > capture.log.next_sequence or cursor.position.log_offset > end:
+                return cursor.shard_id
+        for key, sequence in record.previewed_sequences.items():
+            if sequence > ends.get(key, sequence):
+                return shard_ids[key]
+    return min(list_loading_shards(views) - captures.keys(), default=None)
 
 
 def _read_last_record(
-    objects: ObjectStore, shard_id: ShardId, names: Collection[str], copies: list[RecordCopy]
+    objects: ObjectStore, shard_id: ShardId, names: Collection[str], copied: CaptureRecord | None
 ) -> CaptureRecord | None:
-    """Of one writer's records with the same log, the copy follows the one in the segment."""
-    copied = _read_last_copy(objects, copies, CaptureRecord)
+    """Of one writer's records with the same log, `copied` follows the one in the segment."""
     segments = [
         (writer, sequence, name)
         for name in names
@@ -107,7 +178,7 @@ def _read_last_record(
         if prefix == f"{shard_id.key}/log"
     ]
     for writer, sequence, name in sorted(segments, reverse=True):
-        if copied and (writer, sequence) < (copied.writer, copied.log.next_sequence):
+        if copied and (writer, sequence) < (_get_log_writer(copied), copied.log.next_sequence):
             break
         try:
             encoded = read_segment_record(objects, name)
@@ -115,10 +186,6 @@ def _read_last_record(
             _logger.warning("%s", error)
             continue
         if encoded:
-            return msgspec.msgpack.decode(encoded, type=CaptureRecord)
+            record = msgspec.msgpack.decode(encoded, type=CaptureRecord)
+            return max(copied or record, record, key=_get_progress)
     return copied
-
-
-def _iterate_log_names(record: CaptureRecord) -> Iterator[str]:
-    for stream in (record.log, record.state):
-        yield from map(stream.get_name, range(stream.first_sequence, stream.next_sequence))

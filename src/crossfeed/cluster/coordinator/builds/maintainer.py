@@ -469,6 +469,8 @@ class GroupMaintainer:
             offsets = self._min_offsets[view.build]
             if view.is_removed or not transitions.has_reached(record.list_cursors(view), offsets):
                 return False
+            if phases.is_withheld(record, view) or self._builds.is_superseded(view):
+                return False
             old_view = self._builds.find_predecessor(view)
             if old_view is None or old_view.group == view.group or self.is_taking_over(view.build):
                 return True

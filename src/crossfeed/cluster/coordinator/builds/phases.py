@@ -30,7 +30,7 @@ from crossfeed.storage.group_record import (
     Live,
     OutputPhase,
 )
-from crossfeed.storage.history import NUMBERS_PER_ERA, get_era
+from crossfeed.storage.history import get_version_base
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.records import PartialMirror, ShardId, ViewDefinition, ViewRecord
 
@@ -211,6 +211,12 @@ def list_publishable_builds(
     return [b for b in building if b not in stop_causes and not positions.admit_view(definitions[b])]
 
 
+def is_withheld(record: GroupRecord, definition: ViewDefinition) -> bool:
+    """Return whether the view may be behind a version that was served before a restore."""
+    cursors = record.list_cursors(definition) if record.withheld_until else ()
+    return any(cursor.complete_at <= record.withheld_until for cursor in cursors)
+
+
 def can_succeed(record: GroupRecord, definition: ViewDefinition, predecessor: ViewRecord) -> bool:
     offsets = {cursor.shard_id: cursor.position.log_offset for cursor in predecessor.cursors}
     return transitions.has_reached(record.list_cursors(definition), offsets)
@@ -222,7 +228,7 @@ def publish_builds(
     """Give the builds in `predecessors` their first versions. A predecessor in this group freezes."""
     version, outputs = record.version + 1, dict[int, OutputPhase](record.outputs)
     for build, predecessor in predecessors.items():
-        last_version = get_era(record.epoch) * NUMBERS_PER_ERA
+        last_version = get_version_base(record.epoch)
         last_version += definitions[build].drop_count * _VERSIONS_PER_DROP
         if predecessor:
             last_version = predecessor.version or 0
@@ -230,4 +236,6 @@ def publish_builds(
                 old_definition = definitions[predecessor.build]
                 outputs[predecessor.build] = _freeze_view(record, old_definition, phase, REPLACED_CAUSE)
         outputs[build] = Live(last_version + 1 - version)
-    return replace(record, version=version, outputs=outputs)
+    is_building = any(isinstance(phase, Building) for phase in outputs.values())
+    withheld_until = record.withheld_until if is_building else 0.0
+    return replace(record, version=version, outputs=outputs, withheld_until=withheld_until)

@@ -6,6 +6,7 @@ from contextlib import suppress
 from crossfeed.cluster.runtime.recovery import delete_objects_of_earlier_eras
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.history import read_history
+from crossfeed.storage.ownership import PROBE_POLL_INTERVAL
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import read_view_snapshot
 from crossfeed.storage.two_phase_store import TwoPhaseMetadataStore
@@ -23,8 +24,16 @@ async def confirm_history_periodically(storage: PipelineStorage) -> None:
             await asyncio.to_thread(storage.metadata.confirm_history)
 
 
+async def answer_probes(storage: PipelineStorage) -> None:
+    assert isinstance(storage.metadata, TwoPhaseMetadataStore)
+    while True:
+        await asyncio.sleep(PROBE_POLL_INTERVAL)
+        with suppress(TransientError):
+            await asyncio.to_thread(storage.metadata.answer_probe)
+
+
 async def delete_old_copies(storage: PipelineStorage) -> None:
-    """An idle pipeline makes no request to the object store."""
+    """An idle pipeline lists no objects."""
 
     def delete_copies(last_revision: int) -> int:
         if (revision := read_history(storage.metadata).revision) != last_revision:
