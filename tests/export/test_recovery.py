@@ -144,6 +144,17 @@ def test_restored_record_continues_the_table_after_a_crash_at_any_write(tmp_path
     assert interrupted_kinds >= {"records/exports", "_crossfeed_table", "part", "_crossfeed/temporary"}
 
 
+def test_table_continues_from_a_backup_of_the_metadata_with_the_same_view(storage, view, export, exporter):
+    """The epochs repeat too, so the second restore needs the copies to be in order."""
+    key = get_export_key(export.url)
+    backup = storage.metadata.get(key).value
+    for epoch in (3, 2, 2):
+        view.commit_changes(5, 5)
+        TableExporter(storage, "view", export, epoch).export_latest_version()
+        storage.metadata.commit_transaction({}, {key: backup})
+    check_history(export, view)
+
+
 def test_fenced_exporter_cannot_commit_or_start_again(storage, view, export, exporter):
     TableExporter(storage, "view", export, 2)
     view.commit_changes(1)

@@ -5,6 +5,7 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
+from crossfeed.cluster.runtime.health import measure_delay
 from crossfeed.config.loader import load_config
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError
@@ -189,3 +190,11 @@ def test_probe_spares_the_other_buckets_while_one_is_waited_for():
     buckets[1].probe_writes.return_value = False
     assert not ShardedObjectStore(buckets).probe_writes()
     assert [bucket.probe_writes.call_count for bucket in buckets] == [0, 1, 0]
+
+
+def test_probes_of_a_hosts_delay_use_one_bucket(monkeypatch):
+    monkeypatch.setattr("crossfeed.cluster.runtime.health._measure_stall_ratio", lambda: 0.0)
+    buckets = [Mock() for _ in range(3)]
+    for _ in range(20):
+        measure_delay(Mock(objects=ShardedObjectStore(buckets)))
+    assert [bucket.put.called for bucket in buckets] == [True, False, False]

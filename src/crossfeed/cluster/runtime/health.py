@@ -38,7 +38,9 @@ def measure_delay(storage: PipelineStorage, directory: Path | None = None) -> fl
     """Run a probe, and return its delay in seconds. The disk counts only if a `directory` is given."""
 
     def transfer_object() -> None:
-        storage.objects.put(name := f"probes/{random.randrange(_OBJECT_COUNT)}", bytes(_WRITE_SIZE))
+        # All nodes use one bucket, or the fault of another would seem to be that of a host.
+        name = storage.objects.choose_balanced_name(f"probes/{random.randrange(_OBJECT_COUNT)}", 0)
+        storage.objects.put(name, bytes(_WRITE_SIZE))
         map_concurrently(storage.objects.get, [name] * _READ_COUNT)
 
     def write_file(directory: Path) -> None:

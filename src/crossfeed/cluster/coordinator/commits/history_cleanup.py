@@ -54,7 +54,8 @@ async def delete_earlier_eras(storage: PipelineStorage) -> None:
     def try_deletion() -> bool:
         views = read_view_snapshot(storage.metadata)
         builds = [definition.build for definition in views.catalog.definitions]
-        if is_due := bool(builds) and all(map(views.is_published, builds)):
+        is_planned = bool(builds) and not views.catalog.collect_unbuilt_views()
+        if is_due := is_planned and all(map(views.is_published, builds)):
             delete_objects_of_earlier_eras(storage)
         return is_due
 
