@@ -29,3 +29,7 @@ From the independent testers and the developers. Each is a suspicion from readin
   A gateway that outlives a restore may write subscription records to the new metadata. A view showed a connection error for 20 s after capture had recovered. A restarted sharded gateway omitted views from
   `crossfeed.shards` for 2 s. Lags of up to 77 s after restores and chained faults, on overloaded cores.
 - **Saved queries and filters.** A saved query's whole-row reference, such as `count(c)`, may bind to a caller's column `c`. A view that is granted to a user during its edit shows its old rows.
+- **Backups.** An old etcd that returns with its nodes, or a replaced machine that was only cut off. `drop` in a `cp -a` copy of the directory may take the running pipeline's slot.
+  A backup target that is never pruned mixes the branches of two restores. `reloaded_views` is cleared at the first plan, so an edit during a reload may copy a wrong mirror.
+  `drop --view` of a file's view that a statement's view reads. The loss of the extra bucket that has the marker. A rolling upgrade with an old standby coordinator.
+  A gateway's SIGTERM during long statements. One stall of 15 to 25 s in 15 rolling restarts on an overloaded machine. A gateway whose clock is 800 s behind refuses resumptions.

@@ -39,7 +39,7 @@ An export's record is copied after its commit and before the table's log shows t
 A log that lacks a registered object is abandoned, and repaired in a new generation. A log that ends before a view's cursor would reuse sequence numbers that the view has passed, and so lose changes silently. That, a corrupt last copy, or a record that a
 running node has seen beyond the last copy, leads to the reload in a new era, as before. Epochs and writers continue 1,000 above the last that wrote an object, within their era, so the usual garbage collection goes on.
 
-An older copy of the whole bucket cannot keep reads from going back, since nothing records what was lost. The command only refuses to take a slot that is in use.
+Later changes: [copies of a running pipeline](../../bugs/storage/restore-of-a-running-copy.md), [older copies](../../bugs/storage/backup-of-the-objects-repeats-versions.md) and [replaced machines](../../bugs/storage/replaced-machine-uses-the-objects.md).
 
 ## Two regressions of the two-phase commit
 
