@@ -84,6 +84,14 @@ def test_backlog_delays_no_other_source_and_drains_at_nearly_full_speed(seed, ba
     assert lags["tms"] < 1.5 * backlog_seconds / (1 - group.steady_share) + 2
 
 
+def test_one_slow_version_does_not_lift_the_limit():
+    budget, spans = VersionBudget(), [LogSpan(index + 1, 4 << 20) for index in range(100)]
+    first, second = (LogCursor(ShardId("tms", 0), sequence) for sequence in (0, 1))
+    assert budget.choose_ends({first: PendingLog(spans)}, 128, 0.0) == {first: 1}
+    budget.record_version(5.0)
+    assert budget.choose_ends({second: PendingLog(spans[1:])}, 128, 5.0)[second] <= 4
+
+
 def test_shards_take_turns_if_one_span_of_each_would_be_too_much():
     lags = Group(128, 60, 30e6, 0.05, 0.35).measure_lags(0, backlog_seconds=30, span_seconds=0.5)
     assert lags["erp"] < 6 and lags["tms"] < 50
@@ -100,6 +108,11 @@ def test_backlog_whose_versions_have_a_high_fixed_cost_ends_within_the_promise(s
 def test_backlog_whose_fixed_cost_rises_ends_within_the_promise(seed, fixed_seconds, backlog_seconds):
     group = Group(3, 1, 60e6 / backlog_seconds, 0.001, 0.05, fixed_seconds, is_rising=True)
     assert group.measure_lags(seed, backlog_seconds, backlog_seconds / 19)["tms"] < 60
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step is common to all views of its group")
+def test_backlog_whose_every_part_takes_six_seconds_delays_no_other_source():
+    assert Group(3, 1, 10e6, 0.001, 0.05, backlog_fixed_seconds=6).measure_lags(0, 6)["erp"] < 5
 
 
 @pytest.mark.parametrize("steady_share", [0.1, 0.5])

@@ -82,6 +82,19 @@ def test_next_version_starts_from_the_committed_one(tmp_path, step_count, is_com
     assert driver.read_view() == [(1, 5), (2, 0), (3, 9)]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a third step frees the committed version's rows"
+)
+def test_failure_late_in_a_large_version_needs_no_load(tmp_path, monkeypatch):
+    driver, loads = Driver(tmp_path), []
+    replica = driver.create_replica()
+    driver.run_version(replica, [{1: 0, 2: 0}])
+    driver.run_version(replica, [{1: index} for index in range(3)], is_committed=False)
+    monkeypatch.setattr(replica, "_load_layers", loads.append)
+    replica.synchronize(driver.manifest.head)
+    assert not loads
+
+
 @pytest.mark.parametrize("committed_count", range(4))
 def test_versions_build_on_uncommitted_ones(tmp_path, committed_count):
     driver, base, versions = Driver(tmp_path), None, []

@@ -11,7 +11,7 @@ Nothing here reads a clock or a store. A byte's cost depends on the views, so it
   then the multiple of that cost with which the backlog ends by its deadline. After that the target keeps
   rising, so every backlog drains that unlimited versions would drain.
 - If even a version of one or two spans is far over the target, no share can meet it. The share then only
-  grows, and as fast as it may while the backlog is late.
+  grows, and has the whole rest of a backlog that would otherwise miss its deadline.
 """
 
 import heapq
@@ -154,14 +154,16 @@ def _update_share(
 ) -> None:
     """The version of `choice` has read `size` bytes of the backlog of the source `name`, in `seconds`."""
     unread_size, now = choice.pending_sizes[name] - size, choice.chosen_at + seconds
+    # One slow version may be due to noise.
+    was_slow = bool(source.samples) and source.samples[-1][1] > _TARGET_SECONDS / 2
     source.add_sample(size, seconds, now)
-    source.is_target_unreachable |= choice.span_counts[name] <= _FEW_SPAN_COUNT
+    source.is_target_unreachable |= was_slow and choice.span_counts[name] <= _FEW_SPAN_COUNT
     source.is_target_unreachable &= seconds > _UNREACHABLE_SECONDS
     read_factor, previous_factor = size / choice.first_share, source.share_factor
     source.adjust_share(read_factor, seconds, source.get_target_seconds(unread_size, usual_seconds, now))
     if source.is_target_unreachable:
         is_late = now + seconds * (1 + unread_size / size) > (source.deadline or now)
-        min_factor = read_factor * _MAX_SHARE_GROWTH if is_late else previous_factor
+        min_factor = 2 * unread_size / choice.first_share if is_late else previous_factor
         source.share_factor = max(source.share_factor, min_factor)
 
 
