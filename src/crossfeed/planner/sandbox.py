@@ -49,6 +49,10 @@ class Sandbox:
     def parse_query(self, sql: str) -> Node:
         """Return the tree of `sql`, which must be exactly one query."""
         check_sql_text(sql)
+        return self.parse_long_query(sql)
+
+    def parse_long_query(self, sql: str) -> Node:
+        """Like `parse_query`, without the limit on the length of a view."""
         result = json.loads(self.fetch_rows("SELECT json_serialize_sql(?)", sql)[0][0])
         if result["error"] and result["error_type"] == "parser":
             raise ConfigError(result["error_message"])

@@ -36,8 +36,8 @@ class Relevance:
 
     def __init__(self, query: Node, columns: Sequence[Column]) -> None:
         self.typed_names = {column.name.lower() for column in columns if column.source_type}
-        tables = [part for part in iterate_parts(query) if part.get("type") == "BASE_TABLE"]
-        self._row_names = {(item["alias"] or item["table_name"]).lower() for item in tables}
+        tables = [part for part in iterate_parts(query) if part.get("type") in ("BASE_TABLE", "SUBQUERY")]
+        self._row_names = {(item["alias"] or item.get("table_name", "")).lower() for item in tables}
         self._row_names -= {column.name.lower() for column in columns}
         self._has_decimal = any("DECIMAL" in column.type for column in columns)
 

@@ -1,5 +1,6 @@
 """Rewrites the clauses of a query's `SELECT` after `FROM`. DuckDB still evaluates each of them."""
 
+from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -117,7 +118,7 @@ class SelectRewriter:
     def _rewrite_node(self, node: Node) -> Node:
         if self._relevance.needs_rewrite(node) or self._relevance.may_round_text(node) or self._spellings:
             return bound.syntax if (bound := self.bind_value(node)) else node
-        return self._state.restore_syntax(node) if HIDDEN_COLUMN_PREFIX in repr(node) else node
+        return node
 
     def _bind_row_value(self, node: Node) -> Bound:
         return self._state.bind_value(transform_expression(node, self._lower_node))
@@ -211,6 +212,7 @@ class SelectRewriter:
             self._outputs.append(_Output(UNKNOWN_COLUMNS.name, None))
             return star
         names = {entry["key"]["column"].lower(): entry["value"] for entry in star["rename_list"]}
+        name_counts = Counter(column.name.lower() for column in scope.columns if not column.is_merged)
         replacements = {}
         for column, replacement in expansion:
             bound = self.bind_value(replacement) if replacement else None
@@ -219,7 +221,7 @@ class SelectRewriter:
             elif isinstance(column.value, Scalar):
                 if get_identity(column.value) in self._spellings:
                     raise build_refusal("* beside GROUP BY a citext or a plain numeric", "List the columns.")
-                is_unique = sum(other.matches_name([column.name]) for other in scope.columns) == 1
+                is_unique = name_counts[column.name.lower()] == 1
                 path = [column.name] if is_unique and not star["relation_name"] else column.path
                 bound = Bound(column.value, build_column_reference(*path))
             self._outputs.append(_Output(names.get(column.name.lower(), column.name), bound))
@@ -326,5 +328,8 @@ class SelectRewriter:
         if not (output and column and isinstance(column.value, Scalar) and output.bound):
             return None
         is_typed = column.value.source_type or output.bound.value.source_type
-        is_hidden = is_typed and get_identity(column.value) not in self._group_identities
-        return self._state.create_reference(output.bound) if is_hidden else None
+        if not is_typed or get_identity(column.value) in self._group_identities:
+            return None
+        reference = self._state.create_reference(output.bound)
+        self._relevance.typed_names.update(reference["column_names"])
+        return reference

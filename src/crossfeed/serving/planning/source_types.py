@@ -43,7 +43,7 @@ def apply_source_types(sql: str, tables: Mapping[tuple[str, ...], Sequence[Colum
             with borrow_sandbox() as sandbox:
                 for node in filter(syntax.is_query, list(syntax.walk_tree(root))):
                     nest_repeated_modifiers(node)
-                original = sandbox.parse_query(sandbox.format_query(root))
+                original = sandbox.parse_long_query(sandbox.format_query(root))
                 query, numeric_indexes = rewrite_query(original, tables, relevance, sandbox)
                 if (text := sandbox.format_query(query)) == sandbox.format_query(original):
                     return TypedQuery(sql, numeric_indexes)

@@ -6,11 +6,13 @@ from collections.abc import Sequence
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.lexer import Token, TokenKind, join_tokens
+from crossfeed.serving.sql.values.catalog import EnumType
 from crossfeed.serving.sql.values.expression import MAX_PRECISION
 from crossfeed.serving.sql.values.text_format import build_constant, parse_text, split_array_text
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.pg_types import PgType
 
+_COLUMN_TYPE_NAMES = ("citext", "bpchar")  # DuckDB has only VARCHAR for these.
 _CATALOG_NAMES = {
     "definitions",
     "information_schema",
@@ -71,9 +73,12 @@ def build_query_text(tokens: list[Token], literals: Sequence[str]) -> str:
 
 
 def build_literal(text: str | None, pg_type: PgType) -> str:
-    """Return the SQL for a parameter's output text. The context gives a `text` parameter its type."""
-    if pg_type is pg_types.TEXT:
+    """Return the SQL for a parameter's output text. The context gives a bare literal its type."""
+    if pg_type is pg_types.TEXT or pg_type.name in _COLUMN_TYPE_NAMES or isinstance(pg_type, EnumType):
         return "NULL" if text is None else quote_literal(text)
+    if pg_type.element and pg_type.element.name in _COLUMN_TYPE_NAMES:  # A list's elements are plain text.
+        message = f"a parameter of the type {pg_type.sql_name} is not supported in DuckDB's dialect"
+        raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, message, "write IN with a parameter for each value")
     if text is None:
         return f"CAST(NULL AS {pg_type.duckdb_type})"
     if pg_type.element:

@@ -277,6 +277,8 @@ QUERIES = [
     "SELECT max(x) FROM (SELECT unnest(array_agg(level)) AS x FROM pairs) t",
     """SELECT lower(('É' || id) COLLATE "C") FROM pairs WHERE id = 1""",
     ("SELECT id FROM pairs WHERE price = quote", "SELECT id FROM pairs WHERE price = quote::numeric"),
+    f"SELECT id FROM pairs WHERE amount > 20 AND id IN {tuple(range(20_000))}",
+    ("SELECT max(amount) AS id FROM pairs HAVING id > 20", "SELECT 100"),
     ("SELECT id FROM pairs WHERE id = '1.4'", "SELECT id FROM pairs WHERE id = 1.4"),
     ("SELECT amount, id FROM pairs ORDER BY ALL", "SELECT amount, id FROM pairs ORDER BY 1, 2"),
     ("SELECT count(*) FROM (SELECT name, count(*) FROM pairs GROUP BY ALL)", "SELECT 3"),
@@ -293,6 +295,7 @@ QUERIES = [
 REFUSED_QUERIES = [
     "SELECT max(COLUMNS('amo.*')) FROM pairs",
     "SELECT max(p).amount FROM pairs p",
+    "SELECT max(p) FROM (SELECT amount FROM pairs) p",
     "SELECT count(*) FROM pairs a JOIN pairs b USING (name)",
     "SELECT id FROM pairs JOIN (SELECT quote AS price FROM pairs) q USING (price)",
     "SELECT amount FROM pairs INTERSECT SELECT 10",
@@ -328,6 +331,10 @@ def test_query_in_duckdbs_dialect_has_the_answer_of_postgres(database, tmp_path)
         assert states == dict.fromkeys(REFUSED_QUERIES, "0A000")
         assert fetch_answer(connection, "SELECT max(amount), missing FROM pairs")[0] == "42703"
         assert fetch_answer(connection, "FROM pairs WHERE level <> 'Secret'")[0] == "22P02"
+        sql, parameters = "SELECT id FROM pairs WHERE name = %s AND level >= %s ORDER BY 1", ["A", "internal"]
+        assert connection.execute(sql, parameters).fetchall() == [(1,), (3,)]
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="citext"):
+            connection.execute("SELECT id FROM pairs WHERE name = ANY(%s)", [["A"]])
         cursor = connection.execute(
             "SELECT max(amount), amount + 1 FROM pairs WHERE amount > %s GROUP BY 2", [50]
         )
