@@ -1,9 +1,13 @@
+from contextlib import closing
+
 import pytest
 
 from crossfeed.model.predicates import Comparison
 from crossfeed.sources.clickhouse.catalog import fetch_catalog_table
 from crossfeed.sources.clickhouse.client import Client
 from crossfeed.sources.clickhouse.queries import SLOT, TableQueries
+from crossfeed.testbed.clickhouse import ClickHouseServer
+from tests.sources.clickhouse.database import Database
 from tests.sources.predicates import assert_predicates_keep_passing_rows, with_predicate
 
 pytestmark = [pytest.mark.integration, pytest.mark.slow]
@@ -55,3 +59,52 @@ def test_changed_predicate_gives_only_the_rows_that_enter_or_leave(database):
         replica.reopen()
         replica.catch_up()
         assert set(replica.rows["rates"]) == {(key,) for key in range(50, 1000)}
+
+
+@pytest.mark.parametrize(
+    ("layout", "settings"),
+    [
+        ("(id Int64, zone Int32) ENGINE ReplacingMergeTree PARTITION BY zone", {"compatibility": "25.8"}),
+        (
+            "(id Int64, zone Int32, INDEX zones zone TYPE minmax) ENGINE ReplacingMergeTree",
+            {"use_skip_indexes_if_final_exact_mode": 0},
+        ),
+    ],
+)
+def test_condition_does_not_prune_the_version_that_replaces_a_row(tmp_path, layout, settings):
+    with ClickHouseServer(tmp_path, settings) as server:
+        database = Database(server.url)
+        database.execute(
+            f"CREATE TABLE rates {layout} ORDER BY id",
+            "SYSTEM STOP MERGES rates",
+            "INSERT INTO rates VALUES (1, 1), (2, 1)",
+            "INSERT INTO rates VALUES (2, 2)",
+        )
+        replica = database.create_replica()
+        replica.tables["rates"] = with_predicate(replica.tables["rates"], Comparison("zone", "=", ("1",)))
+        with replica:
+            replica.backfill()
+            assert set(replica.rows["rates"]) == {(1,)}
+
+
+@pytest.mark.parametrize(
+    ("engine", "column", "value", "is_pruned"),
+    [
+        ("MergeTree", "zone", "1", True),
+        ("MergeTree", "mode", "air", False),  # ClickHouse 26.1 prunes the wrong granules.
+        ("ReplacingMergeTree", "id", "1", True),
+    ],
+)
+def test_index_analysis_sees_only_the_safe_conditions(database, engine, column, value, is_pruned):
+    database.execute(
+        "CREATE TABLE rates (id Int64, zone Int32, mode Enum8('road' = 1, 'air' = 2), "
+        f"INDEX zones zone TYPE set(9), INDEX modes mode TYPE set(9)) ENGINE {engine} ORDER BY id",
+        "INSERT INTO rates SELECT number, 0, 'road' FROM numbers(100, 10)",
+    )
+    source = database.create_source()
+    table = with_predicate(source.describe_table(["rates"]).schema, Comparison(column, "=", (value,)))
+    with closing(Client(source.context)) as client:
+        condition = TableQueries(fetch_catalog_table(client, "rates"), table).condition
+    assert condition.startswith("identity(") != is_pruned
+    estimate = database.client.query(f"EXPLAIN ESTIMATE SELECT * FROM rates WHERE {condition}")
+    assert not is_pruned or not any(row["rows"] for row in estimate.named_results())

@@ -1,5 +1,6 @@
 """Lookup of tables and columns in the system tables."""
 
+import itertools
 import re
 from collections.abc import Sequence
 from contextlib import suppress
@@ -22,6 +23,7 @@ _SUPPORTED_ENGINE_PATTERN = re.compile(r"\w*MergeTree|Memory|Log|TinyLog|StripeL
 _SIGN_COLUMN_PATTERN = re.compile(
     r"\w*VersionedCollapsingMergeTree\((?:'(?:[^'\\]|\\.)*', )*(`(?:[^`\\]|\\.)*`|\w+)"
 )
+_MERGING_ENGINE_PATTERN = re.compile(r"(?!(Replicated|Shared)?MergeTree$)\w+MergeTree")
 _UUID_PATTERN = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 _KEEPER_PATH_PATTERN = re.compile(r"Replicated\w*\('((?:[^'\\]|\\.)*)'")
 _REPLICAS_HINT = "List one replica of each shard, and run on each: GRANT SELECT ON system.replicas TO USER"
@@ -42,6 +44,7 @@ class CatalogTable:
     unsupported_columns: dict[str, str]
     type_names: dict[str, str]
     engine: str
+    sorting_key: str
 
     @property
     def is_merge_tree(self) -> bool:
@@ -50,6 +53,14 @@ class CatalogTable:
     @property
     def is_memory(self) -> bool:
         return self.engine == "Memory"
+
+    def allows_pruning(self, column_name: str) -> bool:
+        """Return whether the server may skip rows by a condition on the column. `filters` has the reasons."""
+        if "toString(" in self.columns[column_name].template:
+            return False
+        # All versions of a row have one value of a column that is itself an element of the sorting key.
+        key_names = itertools.takewhile(str.isidentifier, self.sorting_key.split(", "))
+        return not _MERGING_ENGINE_PATTERN.fullmatch(self.engine) or column_name in key_names
 
     def check_columns(self, table: TableSchema, error_type: type[CrossfeedError]) -> None:
         """Raise `error_type` unless every column of `table` exists with its type."""
@@ -157,10 +168,12 @@ def fetch_catalog_table(client: Client, name: str) -> CatalogTable:
     database, table = format_name(name)
     rows = _fetch_rows(
         client,
-        "SELECT c.name AS name, c.type AS type, t.engine AS engine, t.engine_full AS engine_full "
+        "SELECT c.name AS name, c.type AS type, t.engine AS engine, t.engine_full AS engine_full, "
+        "t.sorting_key AS sorting_key "
         f"FROM (SELECT name, type, position FROM system.columns WHERE database = {database} "
         f"AND table = {table} AND default_kind != 'EPHEMERAL') AS c CROSS JOIN "
-        f"(SELECT engine, engine_full FROM system.tables WHERE database = {database} AND name = {table}) "
+        "(SELECT engine, engine_full, sorting_key FROM system.tables "
+        f"WHERE database = {database} AND name = {table}) "
         f"AS t WHERE {client.server_condition} ORDER BY position",
     )
     if not rows:
@@ -178,9 +191,26 @@ def fetch_catalog_table(client: Client, name: str) -> CatalogTable:
             unsupported_columns[row["name"]] = f"the ClickHouse type {row['type']} is not supported"
     sign = _SIGN_COLUMN_PATTERN.match(rows[0]["engine_full"])
     row_source = f"{'.'.join(map(quote_name, parts))} WHERE {client.server_condition}"
-    row_source += f" AND {sign[1]} > 0" if sign else ""
+    row_source += f" AND identity({sign[1]} > 0)" if sign else ""
     type_names = {row["name"]: row["type"] for row in rows}
-    return CatalogTable(label, row_source, columns, unsupported_columns, type_names, engine)
+    return CatalogTable(
+        label, row_source, columns, unsupported_columns, type_names, engine, rows[0]["sorting_key"]
+    )
+
+
+def describe_pending_mutations(client: Client, name: str) -> str:
+    """Return a hint that names the table's unfinished mutations, or "" if the server shows none."""
+    database, table = format_name(name)
+    query = (
+        f"SELECT mutation_id FROM system.mutations WHERE database = {database} AND table = {table} "
+        f"AND NOT is_done ORDER BY create_time LIMIT {_LISTED_NAME_COUNT}"
+    )
+    advice = "Capture applies those while it reads. Let them finish, or run KILL MUTATION."
+    try:
+        ids = ", ".join(row["mutation_id"] for row in _fetch_rows(client, query))
+    except ConfigError:  # The grant is optional.
+        return f"Look for unfinished mutations of the table in system.mutations. {advice}"
+    return ids and f"The table has the unfinished mutations {ids}. {advice}"
 
 
 def format_name(name: str) -> tuple[str, str]:

@@ -91,6 +91,10 @@ _HINTS_BY_ERROR_CODE = {
 }
 
 
+class QueryError(TransientError):
+    """The server has answered a query with an error, so it may still answer those of other tables."""
+
+
 class Client:
     """A connection pool that several threads may use.
 
@@ -169,7 +173,7 @@ class Client:
                 raise ConfigError(message, hint) from None
             if isinstance(error, ProgrammingError):
                 raise ConfigError(message, _URL_HINT) from None
-            raise TransientError(message) from None
+            raise (QueryError if code else TransientError)(message) from None
 
 
 def list_batches(result: pa.ipc.RecordBatchFileReader) -> Iterator[pa.Table]:

@@ -10,6 +10,7 @@ hashes collide, even if the two scans saw different rows or a limit on the serve
 """
 
 from collections.abc import Callable, Generator, Iterable, Iterator
+from contextlib import ExitStack
 from functools import partial
 
 import numpy as np
@@ -20,8 +21,8 @@ from numpy.typing import NDArray
 from crossfeed.model.changes import Changes, build_deletes
 from crossfeed.model.errors import DataError, TransientError
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.clickhouse.catalog import fetch_catalog_table
-from crossfeed.sources.clickhouse.client import Client, list_batches
+from crossfeed.sources.clickhouse.catalog import describe_pending_mutations, fetch_catalog_table
+from crossfeed.sources.clickhouse.client import Client, QueryError, list_batches
 from crossfeed.sources.clickhouse.queries import (
     BUCKET,
     DIGEST_CHANGE,
@@ -46,6 +47,10 @@ _DELETE_BATCH_ROW_COUNT = 100_000
 
 class ConcurrentWriteError(TransientError):
     """A table has changed between the two scans of a query. No change has been yielded."""
+
+
+class TableReadError(TransientError):
+    """A table's query has failed, or has given a wrong result. No change has been yielded."""
 
 
 def find_members(values: NDArray[np.uint64], value_set: NDArray[np.uint64]) -> NDArray[np.bool_]:
@@ -92,9 +97,18 @@ class TableDiff:
 
     def read_changes(self) -> Generator[Changes, None, None]:
         """Yield the deletes, then the upserts. A new table yields nothing, because backfill loads it."""
-        if self._client.fetch_table(self.digest_query)[0][0].as_py() == self._old_digest:
-            return
-        with self._client.spool_result(self.build_query()) as result:
+        with ExitStack() as resources:
+            try:
+                if self._client.fetch_table(self.digest_query)[0][0].as_py() == self._old_digest:
+                    return
+                result = resources.enter_context(self._client.spool_result(self.build_query()))
+            except QueryError as error:
+                fetch_catalog_table(self._client, self._table.name)  # Raises unless only this table fails.
+                cause = error.message.removeprefix(f"{self._client.label}: ")
+                raise TableReadError(
+                    f"{self._queries.label} cannot be read: {cause}",
+                    describe_pending_mutations(self._client, self._table.name),
+                ) from None
             yield from self.apply_result(partial(list_batches, result))
 
     def build_query(self) -> str:
@@ -121,7 +135,7 @@ class TableDiff:
                     "If the table is written continuously, use a MergeTree engine, "
                     "whose scans share a snapshot.",
                 )
-            raise TransientError(
+            raise TableReadError(
                 f"{self._queries.label}: the rows of a poll do not match its checksum",
                 "If this repeats, check that no captured ALIAS column is nondeterministic, and that "
                 "the user's settings do not truncate results.",

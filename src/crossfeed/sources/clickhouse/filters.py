@@ -1,4 +1,9 @@
-"""A predicate as a ClickHouse condition that keeps every row which passes it in DuckDB."""
+"""A predicate as a ClickHouse condition that keeps every row which passes it in DuckDB.
+
+The server prunes partitions and granules by a condition before FINAL merges a row's versions, so it can skip
+the newest one. It can also take a conversion to text for monotonic, although an enum's labels have another
+order than its values. `identity` hides such a clause from that analysis.
+"""
 
 from collections.abc import Callable
 
@@ -10,20 +15,24 @@ from crossfeed.sources.predicates import parse_constants
 
 
 def build_condition(
-    table: TableSchema, build_value: Callable[[str], str], build_failure_condition: Callable[[str], str]
+    table: TableSchema,
+    build_value: Callable[[str], str],
+    build_failure_condition: Callable[[str], str],
+    allows_pruning: Callable[[str], bool],
 ) -> str:
     """`build_value` returns the expression that is compared for a column. A failing value passes."""
     types = {column.name: column.type for column in table.columns}
-    clauses = [
-        " OR ".join(
-            _build_comparison(item, types[item.column], build_value(item.column))
-            + f" OR {build_failure_condition(item.column)}"
-            for item in clause
-        )
-        for clause in table.predicate
-        if clause and all(item.column in types for item in clause)
-    ]
-    return " AND ".join(f"({clause})" for clause in clauses) or "1"
+    clauses = []
+    for clause in table.predicate:
+        if clause and all(item.column in types for item in clause):
+            text = " OR ".join(
+                _build_comparison(item, types[item.column], build_value(item.column))
+                + f" OR {build_failure_condition(item.column)}"
+                for item in clause
+            )
+            is_prunable = all(allows_pruning(item.column) for item in clause)
+            clauses.append(f"({text})" if is_prunable else f"identity({text})")
+    return " AND ".join(clauses) or "1"
 
 
 def _build_comparison(comparison: Comparison, sql_type: str, operand: str) -> str:

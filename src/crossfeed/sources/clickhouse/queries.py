@@ -40,7 +40,9 @@ class TableQueries:
         self.label = catalog_table.label
         self._mappings = {column.name: catalog_table.columns[column.name] for column in table.value_columns}
         self._aliases = {name: f"_crossfeed_{index}" for index, name in enumerate(self._mappings)}
-        self.condition = build_condition(table, self._build_operand, self._build_failure_condition)
+        self.condition = build_condition(
+            table, self._build_operand, self._build_failure_condition, catalog_table.allows_pruning
+        )
         self._source = f"{catalog_table.row_source} AND {self.condition}"
         self._row_hash = _build_hash(map(self._build_value, self._mappings))
         self._slot = f"toUInt16({_build_hash(map(self._build_key_value, table.primary_key))} % {SLOT_COUNT})"

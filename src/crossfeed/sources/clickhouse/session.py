@@ -45,7 +45,7 @@ from crossfeed.sources.clickhouse.alignment import (
 from crossfeed.sources.clickhouse.catalog import fetch_catalog_table
 from crossfeed.sources.clickhouse.checksums import PollChecksums
 from crossfeed.sources.clickhouse.client import Client
-from crossfeed.sources.clickhouse.diff import ConcurrentWriteError, TableDiff, find_members
+from crossfeed.sources.clickhouse.diff import ConcurrentWriteError, TableDiff, TableReadError, find_members
 from crossfeed.sources.clickhouse.queries import ROW_HASH, SLOT_COUNT, TableQueries
 from crossfeed.sources.clickhouse.state import (
     IndexUpdate,
@@ -214,6 +214,8 @@ class ClickHouseSession(PollingSession):
             if error := (yield from _apply_diff(name, diff, diff.read_changes(), poll)):
                 if has_stale_hashes:  # A chunk waits for this poll to report its keys.
                     raise TransientError(error.message, error.hint)
+                if isinstance(error, TableReadError) and len(self._tables) == 1:
+                    raise error  # No other table needs this session, and a new one starts with backoff.
                 poll.errors[name] = str(error)
             else:
                 diffs[name] = diff
@@ -283,7 +285,11 @@ def _apply_diff(
     try:
         for part in changes:
             yield name, part
-    except (InvalidKeyError, ConcurrentWriteError) as error:  # They precede the table's first change.
+    except (
+        InvalidKeyError,
+        ConcurrentWriteError,
+        TableReadError,
+    ) as error:  # They precede the table's first change.
         return error
     if update := diff.update:
         if earlier := poll.updates.get(name):  # A stored update has one step for each table.

@@ -21,7 +21,7 @@ from crossfeed.sources.clickhouse.catalog import (
     resolve_table,
 )
 from crossfeed.sources.clickhouse.checksums import LiveChecksums
-from crossfeed.sources.clickhouse.client import ONE_REPLICA_HINT, Client
+from crossfeed.sources.clickhouse.client import ONE_REPLICA_HINT, Client, QueryError
 from crossfeed.sources.clickhouse.discovery import discover_tables
 from crossfeed.sources.clickhouse.queries import TableQueries
 from crossfeed.sources.clickhouse.session import ClickHouseSession
@@ -84,8 +84,10 @@ class ClickHouseSource(Source[ClickHouseConfig]):
                 with problems.collect():
                     catalog_table = fetch_catalog_table(client, table.name)
                     catalog_table.check_columns(table, ConfigError)
-                    # Reads no rows, but fails without the SELECT grant.
-                    client.fetch_table(TableQueries(catalog_table, table).build_chunk_query([0]) + " LIMIT 0")
+                    # Reads no rows, but fails without the SELECT grant. A poll reports other errors.
+                    with suppress(QueryError):
+                        query = TableQueries(catalog_table, table).build_chunk_query([0])
+                        client.fetch_table(f"{query} LIMIT 0")
         problems.raise_errors()
 
     def check_log_access(self) -> None:
