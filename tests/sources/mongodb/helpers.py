@@ -1,12 +1,14 @@
 import time
 from contextlib import ExitStack, contextmanager, suppress
 
+import msgspec
 import pymongo
 import pytest
 from bson import Timestamp
 from pymongo.errors import OperationFailure
 
 from crossfeed.config.sources import MongoConfig
+from crossfeed.model.positions import Checkpoint
 from crossfeed.sources.registry import create_source
 from crossfeed.testbed.servers import MongoServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
@@ -96,3 +98,13 @@ def assert_backlog_is_replayed(collection, replica):
             if batch.checkpoint.position.log_offset >= head:
                 break
     assert keys == list(range(count))
+
+
+def assert_repaired_once_after_upgrade(replica):
+    token = msgspec.msgpack.decode(replica.checkpoint.resume_token) | {"format_version": 1}
+    replica.checkpoint = Checkpoint(replica.checkpoint.position, msgspec.msgpack.encode(token))
+    for expected_names in (["shipments"], []):
+        replica.table_gaps = {}
+        replica.reopen()
+        replica.catch_up()
+        assert list(replica.table_gaps) == expected_names

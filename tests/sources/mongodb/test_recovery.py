@@ -13,6 +13,7 @@ from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import MongoServer
 from tests.sources.mongodb.helpers import (
+    assert_repaired_once_after_upgrade,
     build_replica,
     build_source,
     get_rows,
@@ -291,3 +292,10 @@ def test_reconfiguration_that_the_stream_survives_is_no_gap(tmp_path):
             replica.read_until(lambda: get_stored_version() == config["version"], timeout=30)
             replica.reopen()
             replica.catch_up()
+
+
+def test_json_column_of_an_earlier_release_is_repaired_once(database):
+    database.shipments.insert_one({"_id": 1, "meta": {"a": 1}})
+    with build_replica(get_url(database), {"meta": "JSON"}) as replica:
+        replica.backfill()
+        assert_repaired_once_after_upgrade(replica)

@@ -25,6 +25,7 @@ from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 from tests.sources.checksum_checks import count_selected_rows
 from tests.sources.mongodb.helpers import (
     assert_backlog_is_replayed,
+    assert_repaired_once_after_upgrade,
     build_replica,
     build_source,
     get_url,
@@ -344,6 +345,48 @@ def test_change_without_row_events_is_a_gap(database, change):
         with pytest.raises(LogGapError, match="shard key"):
             replica.reopen()
             replica.catch_up()
+
+
+DIRECT_WRITES = {
+    "delete": lambda shipments, key: shipments.delete_one({"_id": key}),
+    "update": lambda shipments, key: shipments.update_one({"_id": key}, {"$inc": {"balance": 1}}),
+    "replace": lambda shipments, key: shipments.replace_one({"_id": key}, {"region": 2}),
+    "insert": lambda shipments, key: shipments.insert_one({"_id": -key, "region": 1}),
+}
+
+
+@pytest.mark.parametrize("write", DIRECT_WRITES)
+def test_write_that_bypasses_the_routers_is_a_gap(cluster, database, write):
+    database.shipments.insert_many([{"_id": 1, "region": 1}, {"_id": 2}])
+    with pymongo.MongoClient(cluster.shards[0].url) as shard:
+        for key in (1, 3):  # Document 3 is inserted after the snapshot that the check reads.
+            with build_replica(get_url(database), COLUMNS) as replica:
+                replica.backfill()
+                if key == 3:
+                    database.shipments.delete_one({"_id": 2})
+                    database.shipments.insert_one({"_id": 3, "region": 1})
+                DIRECT_WRITES[write](shard[database.name].shipments, key)
+                with pytest.raises(LogGapError, match=r"directly to a shard|bypassed the routers"):
+                    replica.catch_up()
+
+
+def test_routed_writes_of_documents_without_a_shard_key_are_no_gap(database):
+    shipments = database.shipments
+    shipments.insert_many([{"_id": 1}, {"_id": 2, "region": 1}, {"_id": 3}])
+    with build_replica(get_url(database), COLUMNS) as replica:
+        replica.backfill()
+        shipments.insert_one({"_id": 4})
+        shipments.update_one(get_key({"_id": 1}), {"$set": {"region": 1}})
+        shipments.update_one(get_key({"_id": 2, "region": 1}), {"$unset": {"region": ""}})
+        shipments.update_many({}, {"$inc": {"balance": 1}})
+        shipments.delete_one({"_id": 3})
+        assert_replicated(database, replica)
+
+
+def test_sharded_collection_of_an_earlier_release_is_repaired_once(database):
+    with build_replica(get_url(database), COLUMNS | {"meta": "VARCHAR"}) as replica:
+        replica.backfill()
+        assert_repaired_once_after_upgrade(replica)
 
 
 def test_direct_connection_to_a_shard_is_refused(cluster, database):

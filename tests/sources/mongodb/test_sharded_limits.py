@@ -401,6 +401,50 @@ def test_session_that_starts_during_the_commit_of_a_migration_detects_a_restore(
         assert list(shipments.find()) == [{"_id": 1}]
 
 
+def test_restore_is_a_gap_while_the_donor_of_a_migration_is_suspended(cluster, client, tmp_path, monkeypatch):
+    monkeypatch.setattr(shard_continuity, "_MIGRATION_TIMEOUT_SECONDS", 1, raising=False)
+    shipments, shard = create_shipments(client, "suspended"), cluster.shards[1]
+    shipments.insert_many([{"_id": -1}, {"_id": 1}])
+    with (
+        build_replica(get_url(shipments.database)) as replica,
+        pymongo.MongoClient(cluster.shards[0].url) as donor,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        replica.backfill()
+        replica.session.close()
+        back_up_shard(shard, tmp_path / "backup")
+        configure = functools.partial(donor.admin.command, "configureFailPoint", "moveChunkHangAtStep5")
+        entry_count = configure(mode="alwaysOn")["count"]
+        try:
+            executor.submit(
+                client.admin.command, "moveChunk", shipments.full_name, find={"_id": -1}, to="shard1"
+            )
+            donor.admin.command(
+                "waitForFailPoint", "moveChunkHangAtStep5", timesEntered=entry_count + 1, maxTimeMS=60_000
+            )
+            restore_shard(shard, tmp_path / "backup")
+            with pytest.raises(LogGapError, match="is not committed yet"):
+                catch_up_with_retries(replica, is_open=False)
+        finally:
+            configure(mode="off")
+
+
+def test_restore_of_every_member_is_a_gap_although_the_router_keeps_running(tmp_path):
+    with ShardedMongoCluster(tmp_path / "cluster", 1) as cluster, pymongo.MongoClient(cluster.url) as client:
+        members, shipments = [cluster.config_server, *cluster.shards], client.restored.shipments
+        shipments.insert_one({"_id": 1})
+        for index, member in enumerate(members):
+            back_up_shard(member, tmp_path / f"backup{index}")
+        shipments.insert_one({"_id": 2})
+        with build_replica(get_url(shipments.database)) as replica:
+            replica.backfill()
+            replica.session.close()
+            for index, member in enumerate(members):
+                restore_shard(member, tmp_path / f"backup{index}")
+            with pytest.raises(LogGapError, match="has a new primary"):
+                catch_up_with_retries(replica, is_open=False)
+
+
 def test_restart_after_a_migration_before_the_position_is_no_gap(cluster, client):
     shipments, shard = create_shipments(client, "arrived"), cluster.shards[1]
     shipments.insert_many([{"_id": -1}, {"_id": 1}])

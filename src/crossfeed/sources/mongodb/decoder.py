@@ -35,6 +35,7 @@ class RowEvents:
         undetermined_keys: The encoded `_id` of each change whose event does not give the new values.
         invalid_keys: The encoded `_id` of each change with a value that does not fit and has no error column.
         keys: The `_id` of each change.
+        lacks_shard_key: Whether a change of an existing document has no field of its shard key.
     """
 
     changes: Changes
@@ -44,6 +45,7 @@ class RowEvents:
     undetermined_keys: set[bytes]
     invalid_keys: set[bytes]
     keys: RawValues
+    lacks_shard_key: NDArray[np.bool_]
 
 
 @dataclass(frozen=True)
@@ -71,7 +73,7 @@ def decode_events(
     layouts: Sequence[CollectionLayout], events: RawValues
 ) -> tuple[dict[str, RowEvents], list[DdlEvent]]:
     """Decode the output of `pipeline.build_pipeline(layouts)`. Row events are by table name."""
-    raw_times, commit_times, tables, descriptions, *payload = events.find_fields(list("tmcekduxsn"))
+    raw_times, commit_times, tables, descriptions, *payload = events.find_fields(list("tmcekduxsna"))
     cluster_times = raw_times.read_fixed("<u8")
     times = raw_times.overlay(commit_times, commit_times.types == raw_bson.TIMESTAMP).read_fixed("<u8")
     row_indexes = tables.find_type(raw_bson.INT32)
@@ -97,6 +99,7 @@ def _decode_row_events(
     undetermined: RawValues,
     old_shard_keys: RawValues,
     new_shard_keys: RawValues,
+    lacks_shard_key: RawValues,
 ) -> RowEvents:
     fields = dict(_find_columns(documents, layout.root))
     is_complete = documents.types != raw_bson.MISSING
@@ -135,6 +138,7 @@ def _decode_row_events(
         {keys.get_encoded(index) for index in undetermined.find_type(raw_bson.BOOLEAN).tolist()},
         {keys.get_encoded(index) for indexes in invalid_indexes.values() for index in indexes},
         keys,
+        lacks_shard_key.types != raw_bson.MISSING,
     )
 
 

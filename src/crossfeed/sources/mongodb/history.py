@@ -30,6 +30,8 @@ from crossfeed.sources.mongodb.pipeline import UNKNOWN_SHARD_KEY_OPERATION
 from crossfeed.sources.mongodb.shard_continuity import INTERVAL_DURATION
 from crossfeed.sources.session import SessionRequest
 
+# Under version 1, a direct write to a shard, or a post-image of a JSON column, could leave wrong rows.
+_FORMAT_VERSION = 2
 _URL_HINT = "Check that the URL names the same replica set as before."
 
 
@@ -82,7 +84,7 @@ class History:
         self._process_ids = client.list_process_ids()
         self._config_version = client.hello.get("setVersion")
         self._primary_id = client.hello["topologyVersion"]["processId"].binary
-        stored = ResumeToken(1, {}, None)
+        stored = ResumeToken(_FORMAT_VERSION, {}, None)
         if request.checkpoint:
             stored = msgspec.msgpack.decode(request.checkpoint.resume_token, type=ResumeToken)
         self.collections = {
@@ -100,6 +102,12 @@ class History:
             name: f"{layouts[name].label}: capture restarted before it could read some changed documents"
             for name in layouts.keys() & stored.unresolved_tables
         }
+        if stored.format_version < _FORMAT_VERSION:
+            self.table_gaps |= {
+                name: f"{layout.label}: an earlier release may have stored wrong rows"
+                for name, layout in layouts.items()
+                if name in stored.collections and (layout.shard_key_paths or layout.json_paths)
+            }
         self.replay_time: int | None = None
         self.event_counts = stored.event_counts
         self.shard_primary_ids = stored.primary_ids_by_shard
@@ -121,7 +129,7 @@ class History:
         """`unresolved_tables` have pending reads, whose keys the next session will not know."""
         return msgspec.msgpack.encode(
             ResumeToken(
-                1,
+                _FORMAT_VERSION,
                 self.collections,
                 self._last_event_time,
                 self._process_ids,
@@ -177,7 +185,10 @@ class History:
             # Each shard applies DDL at a time of its own, and the shard key may differ afterwards.
             cause = f"the {operation!r} event"
             if operation == UNKNOWN_SHARD_KEY_OPERATION:
-                cause = "a change of the shard key, or of a field inside one of its values,"
+                cause = (
+                    "an insert that bypassed the routers, or a change of the shard key or of a field inside "
+                    "one of its values,"
+                )
             raise LogGapError(
                 f"{self._client.label}, collection {name!r}: {cause} at {format_cluster_time(event.time)} "
                 "does not say which documents it affects"

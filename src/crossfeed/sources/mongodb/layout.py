@@ -96,8 +96,7 @@ class CollectionLayout:
         self.json_paths = [node.path for node in self.nodes if any(c.type == "JSON" for c in node.columns)]
         paths = ["_id", *self.shard_key_paths]
         paths += [path for child in self.root.children.values() for path in _list_projected_paths(child)]
-        # The server refuses a projection that has both a path and its ancestor.
-        self.projection = {path: 1 for path in paths if not any(path.startswith(f"{p}.") for p in paths)}
+        self.projection = _build_projection(paths)
         self.query_fields = {"_id": QueryField(KEY_COLUMNS[0], "_id", is_id=True)} | {
             column.name: QueryField(column, node.path)
             for node in self.nodes
@@ -113,6 +112,18 @@ class CollectionLayout:
         layout = copy.copy(self)
         layout.filter, layout.query_options = {}, {}
         return layout
+
+    def select_key(self) -> "CollectionLayout":
+        """Return a layout that reads only the primary key, of every document."""
+        layout = self.remove_filter()
+        layout.table, layout.root, layout.nodes = self.table.select_columns(()), PathNode(""), []
+        layout.projection = _build_projection(["_id", *self.shard_key_paths])
+        return layout
+
+
+def _build_projection(paths: list[str]) -> dict[str, int]:
+    """The server refuses a projection that has both a path and its ancestor."""
+    return {path: 1 for path in paths if not any(path.startswith(f"{other}.") for other in paths)}
 
 
 def _list_projected_paths(node: PathNode) -> Iterator[str]:

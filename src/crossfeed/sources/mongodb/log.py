@@ -26,6 +26,7 @@ from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.sources.log_batch import LogBatch
 from crossfeed.sources.mongodb.client import Client, format_cluster_time
 from crossfeed.sources.mongodb.decoder import DdlEvent, decode_events
+from crossfeed.sources.mongodb.direct_writes import check_document_keys
 from crossfeed.sources.mongodb.event_window import EventWindow
 from crossfeed.sources.mongodb.history import History
 from crossfeed.sources.mongodb.layout import CollectionLayout
@@ -171,6 +172,7 @@ class LogReader:
                     f"{self._layouts[name].label}: a position lacks the change at "
                     f"{format_cluster_time(first_time)}, so this may be a different replica set"
                 )
+            check_document_keys(self._client, self._layouts[name], events, is_new)
             self._pending_reads.add_events(name, events, name in self.backfilling_tables)
             self._rows[name].append(buffered)
             self._last_event_time = max(self._last_event_time, int(buffered.times.max()))

@@ -127,14 +127,19 @@ class PendingReads:
         return rows, True
 
     def _read_rows(self, table_name: str, keys: Collection[bytes], read_concern: dict[str, Any]) -> pa.Table:
-        layout = self._layouts[table_name]
-        values = build_candidates(enumerate(keys))
-        ranges = split_requests(np.ones(len(keys)), np.array(list(map(len, keys))), self._client.config)
-        filters = ({"_id": build_in_condition(values[start:end])} for start, end in ranges)
-        return pa.concat_tables(
-            find_rows(self._client, layout, {"filter": query, "readConcern": read_concern})
-            for query in filters
-        )
+        return read_rows_by_id(self._client, self._layouts[table_name], keys, read_concern)
+
+
+def read_rows_by_id(
+    client: Client, layout: CollectionLayout, keys: Collection[bytes], read_concern: dict[str, Any]
+) -> pa.Table:
+    """Return the rows whose encoded `_id` is one of the non-empty `keys`."""
+    values = build_candidates(enumerate(keys))
+    ranges = split_requests(np.ones(len(keys)), np.array(list(map(len, keys))), client.config)
+    filters = ({"_id": build_in_condition(values[start:end])} for start, end in ranges)
+    return pa.concat_tables(
+        find_rows(client, layout, {"filter": query, "readConcern": read_concern}) for query in filters
+    )
 
 
 def _select_later_keys(event_times: Mapping[bytes, int], cluster_time: int) -> dict[bytes, int]:

@@ -8,7 +8,8 @@ index `c`, the document's `_id` as `k`, and some of these; with none, it is a de
 - `x`: the event does not determine the new values.
 
 In a sharded cluster, `m` is the commit time of a cross-shard transaction, `s` has the shard key's fields
-before the event, and `n` has them after an event that assigns one.
+before the event, and `n` has them after an event that assigns one. `a` marks an event other than an insert
+whose `s` is empty, which `direct_writes` must check.
 
 Any other event has its description in `e`, and so has a row event whose shard key cannot be determined.
 
@@ -70,7 +71,7 @@ def build_pipeline(layouts: Sequence[CollectionLayout], database_name: str) -> l
     ]
     is_row_event = {"$in": ["$operationType", ["update", "insert", "delete", "replace"]]}
     event = {"$cond": [is_row_event, {"$switch": {"branches": branches}}, header | {"e": description}]}
-    has_effect = [{"u": {"$ne": {}}}, {"d": {"$exists": True}}, {"n": {"$exists": True}}]
+    has_effect = [{"u": {"$ne": {}}}, *({name: {"$exists": True}} for name in "dna")]
     matches = [{"$or": is_captured}, *filter(None, map(_match_needed_inserts, layouts))]
     return [{"$match": {"$and": matches}}, {"$replaceWith": event}, {"$match": {"$or": has_effect}}]
 
@@ -109,11 +110,16 @@ def _build_shard_keys(paths: Sequence[str]) -> dict[str, Expression]:
         {"case": _is_operation("update"), "then": {"$cond": [{"$or": is_named}, updated, "$$REMOVE"]}},
         {"case": _is_operation("replace"), "then": replaced},
     ]
-    return {"s": old, "n": {"$switch": {"branches": branches, "default": "$$REMOVE"}}}
+    is_ambiguous = {"$and": [{"$not": _is_operation("insert")}, *map(_is_missing, old.values())]}
+    return {
+        "s": old,
+        "n": {"$switch": {"branches": branches, "default": "$$REMOVE"}},
+        "a": {"$cond": [is_ambiguous, True, "$$REMOVE"]},
+    }
 
 
 def _is_shard_key_unknown(shard_key: ShardKey) -> Expression:
-    """Detect an event from another shard key than `shard_key`, and an update that does not give the key."""
+    """Detect an event from another shard key than `shard_key`, and a write that does not give the key."""
     names = {"$map": {"input": {"$objectToArray": "$documentKey"}, "in": "$$this.k"}}
     conditions: list[Expression] = [
         {"$not": {"$setIsSubset": [names, ["_id", *shard_key.document_key_paths]]}}
@@ -124,6 +130,12 @@ def _is_shard_key_unknown(shard_key: ShardKey) -> Expression:
         prefixes = [prefix for path in shard_key.paths for prefix in list_prefixes(path)]
         is_undetermined = {"$or": [_has_dotted_name(prefixes), _changes_descendant(shard_key.paths)]}
         conditions.append({"$cond": [_is_operation("update"), is_undetermined, False]})
+        is_direct_insert = [
+            _is_operation("insert"),
+            *(_is_missing({"$getField": {"field": p, "input": "$documentKey"}}) for p in shard_key.paths),
+            {"$not": {"$and": [_is_missing(f"$fullDocument.{path}") for path in shard_key.paths]}},
+        ]
+        conditions.append({"$and": is_direct_insert})
     return {"$or": conditions}
 
 
@@ -191,6 +203,10 @@ def _select_children(document: str, node: PathNode) -> Expression:
 
 def _is_operation(name: str) -> Expression:
     return {"$eq": ["$operationType", name]}
+
+
+def _is_missing(value: Expression) -> Expression:
+    return {"$eq": [{"$type": value}, "missing"]}
 
 
 def _is_document(value: Expression) -> Expression:

@@ -18,9 +18,11 @@ than a later scan from its end. Writes between the two scans can prevent that pr
 A migrated chunk's documents have no events, so fact 2 does not cover them. `config.chunks` has the time of
 each migration's commit, which follows the recipient's copy. The entry of fact 1 must not precede that time.
 No entry can prove a migration after the interval, because a restored shard's new entries follow it too.
-A restore can also precede the commit. The donor blocks reads from the recipient's last write until then.
+A restore can also precede the commit. So a session waits for each migration to such a shard that its present
+primary is not receiving, and then for the commit, during which the donor blocks reads.
 """
 
+import time
 from collections.abc import Collection, Mapping
 from typing import Any, NamedTuple
 
@@ -35,6 +37,8 @@ CHUNKS_GRANT_HINT = (
     'collection: "chunks"}, actions: ["find"]}])'
 )
 _ATTEMPT_COUNT = 3
+_MIGRATION_TIMEOUT_SECONDS = 15.0
+_MIGRATION_POLL_INTERVAL_SECONDS = 0.2
 _SCAN_TIMEOUT_MS = 600_000
 _NO_EVENTS = {"ns.coll": "$"}  # No collection has this name.
 
@@ -57,6 +61,7 @@ def check_migrations(
 
     `uuids` are the captured collections, by name. Raises `LogGapError` if that time is after `end_time`.
     """
+    _wait_for_received_migrations(client, shard_names, uuids)
     for name in uuids:
         client.run_command({"count": name})  # Waits for a migration that is committing.
     try:
@@ -73,6 +78,34 @@ def check_migrations(
             f"chunk that migrated at {format_cluster_time(migration_time)}, after the stored position"
         )
     return migration_time
+
+
+def _wait_for_received_migrations(
+    client: Client, shard_names: Collection[str], names: Collection[str]
+) -> None:
+    """Raise `LogGapError` if one of `shard_names` keeps having a donor, but no receiving thread."""
+    is_donor = {
+        "command._shardsvrMoveRange": {"$in": [f"{client.database_name}.{name}" for name in names]},
+        "command.toShard": {"$in": list(shard_names)},
+    }
+    pipeline = [
+        {"$currentOp": {"allUsers": True, "idleConnections": True}},
+        {"$match": {"$or": [is_donor, {"desc": "migrateThread"}]}},
+        {"$project": {"shard": 1, "target": "$command.toShard"}},
+    ]
+    deadline, pending_names = time.monotonic() + _MIGRATION_TIMEOUT_SECONDS, set(shard_names)
+    while True:
+        operations = client.read_documents({"aggregate": 1, "pipeline": pipeline, "cursor": {}}, "admin")
+        pending_names &= {item.get("target") for item in operations}
+        pending_names -= {item["shard"] for item in operations if "target" not in item}
+        if not pending_names:
+            return
+        if time.monotonic() >= deadline:
+            raise LogGapError(
+                f"{client.label}: shard {min(pending_names)!r} has a new primary, and a restore may have "
+                "lost the chunk that migrated to it and is not committed yet"
+            )
+        time.sleep(_MIGRATION_POLL_INTERVAL_SECONDS)
 
 
 def fetch_last_migration_time(
