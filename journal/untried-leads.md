@@ -33,3 +33,11 @@ From the independent testers and the developers. Each is a suspicion from readin
   A backup target that is never pruned mixes the branches of two restores. `reloaded_views` is cleared at the first plan, so an edit during a reload may copy a wrong mirror.
   `drop --view` of a file's view that a statement's view reads. The loss of the extra bucket that has the marker. A rolling upgrade with an old standby coordinator.
   A gateway's SIGTERM during long statements. One stall of 15 to 25 s in 15 rolling restarts on an overloaded machine. A gateway whose clock is 800 s behind refuses resumptions.
+- **Valkey's addresses.** A node that restarts at another node's address, or an outdated DNS record. Two replicas that the primary sees under one address, as behind a sidecar proxy.
+  Sentinel with `resolve-hostnames` and a retired replica. A primary that was removed only by `CLUSTER FORGET`, as the URL's first host.
+- **Valkey's failovers.** A takeover of every shard by another site. A replica in `wait_bgsave` acknowledges offset 0, which may pass the gate for a primary that has restarted empty.
+  Keys that stay on a node after `CLUSTER DELSLOTS`. Hash fields that expire during a clean restart. A failover during Redis's `CLUSTER MIGRATION`.
+- **Capture.** A connector's check that runs only in `fetch_head` misses each session's first checkpoint.
+- **Sharded MongoDB.** `_select_server` keeps a router that answers `hello` and cannot reach the shards. One run of a DDL fuzzer was `stale` in 75 of 248 samples, which was not examined.
+- **ClickHouse.** `FINAL` of a `SummingMergeTree` returned `[1]` for one array of a nested `Map`, and `[1,5]` when both were read. A mutation that is served on the fly and then killed.
+  An `ALIAS` column that throws. Which releases between 26.1 and 26.12 prune wrongly. The test server once closed a connection during a fuzzer's run on 26.1. A real server, with replicated tables.

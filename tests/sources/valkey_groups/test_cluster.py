@@ -103,7 +103,12 @@ class Cluster:
 
     def migrate_atomically(self, pair, target):
         source, slot = self.owners[pair], key_slot(b"%d" % pair)
-        run_commands(source.client, f"CLUSTER MIGRATESLOTS SLOTSRANGE {slot} {slot} NODE {target.node_id}")
+        if target.program == "redis-server":
+            run_commands(target.client, f"CLUSTER MIGRATION IMPORT {slot} {slot}")
+        else:
+            run_commands(
+                source.client, f"CLUSTER MIGRATESLOTS SLOTSRANGE {slot} {slot} NODE {target.node_id}"
+            )
         wait_until(lambda: not source.client.execute_command("CLUSTER", "COUNTKEYSINSLOT", slot))
         self.owners[pair] = target
 
@@ -120,9 +125,9 @@ class Cluster:
 
 @pytest.fixture
 def cluster(request, tmp_path, monkeypatch):
-    if getattr(request, "param", None) == "redis":
+    if version := {"redis": "7.0.0", "redis8": "8"}.get(getattr(request, "param", None)):
         monkeypatch.setattr(ValkeyClusterNode, "program", "redis-server")
-        monkeypatch.setattr(ValkeyClusterNode, "version", "7.0.0")
+        monkeypatch.setattr(ValkeyClusterNode, "version", version)
     with ExitStack() as stack:
         yield Cluster(tmp_path, stack)
 
@@ -234,7 +239,15 @@ def test_every_checkpoint_is_whole_while_slots_move_and_a_replica_is_stalled(clu
         follow_until(replica, lambda: get_counts(replica) == cluster.counts)
 
 
-@pytest.mark.parametrize("migrate", [Cluster.migrate_keys, Cluster.migrate_atomically])
+@pytest.mark.parametrize(
+    ("cluster", "migrate"),
+    [
+        ("valkey", Cluster.migrate_keys),
+        ("valkey", Cluster.migrate_atomically),
+        ("redis8", Cluster.migrate_atomically),
+    ],
+    indirect=["cluster"],
+)
 def test_key_moves_to_and_from_a_node_whose_stream_is_late(cluster, migrate):
     prompt, late = cluster.nodes
     pair = next(pair for pair, owner in cluster.owners.items() if owner is prompt)
@@ -495,6 +508,28 @@ def test_detached_replica_with_slots_does_not_keep_the_stored_copy(cluster, gets
         replica.reopen()
         replica.catch_up()
         assert {pair for (pair,) in replica.rows["counts"]} == set(range(PAIR_COUNT)) - {deleted_pair}
+
+
+def test_detached_replica_whose_keys_are_written_again_does_not_keep_the_stored_copy(cluster):
+    """It takes the slots of its failed primary. Every key then exists again, with another value."""
+    standby = cluster.add_replica(primary := cluster.nodes[0])
+    other = cluster.nodes[1]
+    wait_until(lambda: all(standby.node_id not in read_primary_ids(node) for node in cluster.nodes))
+    with start_replica(other.url, TABLES) as replica:
+        replica.session.close()
+        offset = primary.client.info("replication")["master_repl_offset"]
+        wait_until(lambda: standby.client.info("replication")["master_repl_offset"] >= offset)
+        run_commands(standby.client, "CLUSTER REPLICATE NO ONE")
+        cluster.nodes.pop(0).kill()
+        for node in cluster.nodes:
+            run_commands(node.client, f"CLUSTER FORGET {primary.node_id}")
+        run_commands(standby.client, "CLUSTER ADDSLOTSRANGE 0 8191")
+        cluster.wait_until_ready()
+        for pair in range(PAIR_COUNT):
+            assert cluster.try_transfer(pair)
+        replica.reopen()
+        replica.catch_up()
+        assert get_counts(replica) == cluster.counts
 
 
 def test_primary_without_its_write_quorum_holds_no_other(tmp_path):

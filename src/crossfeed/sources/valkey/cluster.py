@@ -19,7 +19,8 @@ once it serves or imports a slot in which it has refused a read.
 
 A table is then the union of the copies, and a migration changes no row. A primary continues the stored copy
 whose replication ID it has inherited, so a failover costs no scan. A detached replica inherits that ID too,
-but deletes its keys without logging that. So an heir is scanned if it lacks one of a sample of the keys.
+but deletes its keys without logging that. So an heir is scanned unless a sampled key has a value that its
+commands since the promotion would not have given an empty server.
 
 Sums of offsets cannot order cuts. So each `fetch_head` numbers its vector of offsets, and the high bits of a
 position's offset are the number of the last one that its cut includes.
@@ -41,6 +42,7 @@ from crossfeed.model.errors import TransientError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.follower import Follower
+from crossfeed.sources.valkey.interpreter import Interpreter
 from crossfeed.sources.valkey.replication_info import count_replicas
 from crossfeed.sources.valkey.server_group import CURRENT_REPLICA_LAG_SECONDS, ServerGroup
 from crossfeed.sources.valkey.slot_imports import (
@@ -51,7 +53,7 @@ from crossfeed.sources.valkey.slot_imports import (
     is_in_ranges,
 )
 from crossfeed.sources.valkey.state import NodeToken, ResumeToken
-from crossfeed.sources.valkey.table_copy import Difference, TableCopy
+from crossfeed.sources.valkey.table_copy import UNKNOWN, Difference, TableCopy
 from crossfeed.sources.valkey.table_layout import TableLayout
 from crossfeed.sources.valkey.topology import (
     connect_to_primary,
@@ -101,8 +103,11 @@ class _Node:
     def has_key(self, key: bytes) -> bool:
         return any(self.get_value(name, key) is not None for name in self.copies)
 
-    def lacks_keys(self) -> bool:
-        """Return whether the server lacks a sampled committed key whose delete is not in its stream."""
+    def check_inherited_keys(self) -> bool:
+        """Start a scan unless a sampled key proves that the server was not flushed at its promotion.
+
+        Return false if it lacks a sampled committed key whose delete is not in its stream.
+        """
         assert self.client
         samples = {
             copy.layout: random.sample(list(copy.committed), min(len(copy.committed), _SAMPLE_KEY_COUNT))
@@ -110,16 +115,28 @@ class _Node:
             if copy.committed
         }
         read = self.client.read_keys(samples, checks_existence=True)
-        missing_keys = {key for values in read.values.values() for key in values if values[key] is None}
-        if not missing_keys:
-            return False
         stream, head_offset = self.follower.stream, self.follower.fetch_head_offset()
         while stream.received_offset < head_offset:
             stream.receive(_MIN_SETTLE_SECONDS)
-        for command, _ in stream.peek(stream.offset, head_offset):
+        missing_keys = {key for values in read.values.values() for key in values if values[key] is None}
+        flushed_copies = list(map(TableCopy, samples))
+        database = self.client.connection.login.database
+        interpreter = Interpreter(flushed_copies, database, None, self.client.declares_keys)
+        first_offset, last_offset = int(read.info["second_repl_offset"]), int(read.info["master_repl_offset"])
+        for command, end_offset in stream.peek(stream.offset, head_offset):
             if command[0].upper() in (b"DEL", b"UNLINK"):
                 missing_keys.difference_update(command[1:])
-        return bool(missing_keys)
+            if first_offset <= end_offset <= last_offset:
+                interpreter.apply([command])
+        has_proof = any(
+            isinstance(value, bytes) and copy.get(key) not in (value, UNKNOWN)
+            for copy in flushed_copies
+            for key, value in read.values[copy.layout].items()
+        )
+        if missing_keys or not has_proof:
+            for copy in self.copies.values():
+                copy.start_scan()
+        return not missing_keys
 
     def select_unchanged_keys(self, keys: Set[bytes]) -> set[bytes]:
         """Return the `keys` that no received command after the stream's offset may change."""
@@ -237,14 +254,8 @@ class Cluster(ServerGroup):
                 if token.has_unserved_keys:
                     node.unserved_keys.update(*(copy.committed for copy in node.copies.values()))
             is_continued &= start.is_continued
-            if (
-                start.is_continued
-                and start.stream.replication_id != token.replication_id
-                and node.lacks_keys()
-            ):
-                is_continued = False
-                for copy in node.copies.values():
-                    copy.start_scan()
+            if start.is_continued and start.stream.replication_id != token.replication_id:
+                is_continued &= node.check_inherited_keys()
         self._generation += not is_continued
         if not is_continued:
             if not self.resync_cause and any(node.token.replication_id for node in self._nodes):

@@ -113,6 +113,7 @@ class Interpreter:
             self._swap_databases,
             self._track_import,
             self._import_key,
+            self._change_expiry,
         ):
             return handler
         is_keyless = handler in (self._flush_database, self._scan_tables)
@@ -200,11 +201,12 @@ class Interpreter:
 
     def _change_expiry(self, command: Command) -> None:
         key = command[1]
-        for table in self._match_tables(self._tables, key):
-            if not table.may_hide_expired:
+        for table in self._tables if self.selected_database in (None, self._database) else ():
+            if not table.may_hide_expired or not table.match(key):
                 continue
-            names_fields = len(command) > 3 and not table.field_indexes.keys().isdisjoint(command[3:])
-            if table.get(key) is UNKNOWN or (names_fields and table.layout.is_hash):
+            # A known field is not read again: a Redis replica ignores an HPERSIST after the field's deadline.
+            indexes = [table.field_indexes[name] for name in command[3:] if name in table.field_indexes]
+            if table.get(key) is UNKNOWN or any(_load_fields(table, key)[index] is None for index in indexes):
                 table.set(key, UNKNOWN)
 
     def _set_strings(self, keys_and_values: Sequence[bytes]) -> None:

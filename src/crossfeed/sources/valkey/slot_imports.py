@@ -1,6 +1,8 @@
 """The atomic slot migrations into one cluster node.
 
 Its stream has the imported keys from the start, but their owner is the exporting node until the end.
+Valkey logs the start and the end as `CLUSTER SYNCSLOTS ESTABLISH` and `FINISH`. Redis logs both as
+`CLUSTER SYNCSLOTS CONF ASM-TASK id:source:target:operation:state:ranges`, and runs one task at a time.
 """
 
 import binascii
@@ -11,10 +13,15 @@ ImportedRanges = dict[bytes, list[tuple[int, int]]]
 """By the name of a migration, the first and last slot of each of its ranges. Never changed in place."""
 
 _SLOT_COUNT = 16384
+_REDIS_TASK_PREFIX = [b"CLUSTER", b"SYNCSLOTS", b"CONF", b"ASM-TASK"]
+_REDIS_END_STATES = (b"completed", b"failed", b"canceled")
 
 
 def update_imports(imports: ImportedRanges, command: list[bytes]) -> ImportedRanges:
     """Return the imports after a CLUSTER SYNCSLOTS `command`."""
+    if task := _parse_redis_import(command):
+        name, state, ranges = task
+        return {} if state in _REDIS_END_STATES else {name: ranges}
     if command[2] not in (b"ESTABLISH", b"FINISH") or b"NAME" not in command:
         return imports
     name = command[command.index(b"NAME") + 1]
@@ -25,7 +32,18 @@ def update_imports(imports: ImportedRanges, command: list[bytes]) -> ImportedRan
 
 
 def is_import_end(command: list[bytes]) -> bool:
+    if task := _parse_redis_import(command):
+        return task[1] in _REDIS_END_STATES
     return command[:3] == [b"CLUSTER", b"SYNCSLOTS", b"FINISH"]
+
+
+def _parse_redis_import(command: list[bytes]) -> tuple[bytes, bytes, list[tuple[int, int]]] | None:
+    """Return the name, state and ranges of the import that `command` describes, if it does."""
+    if command[:4] != _REDIS_TASK_PREFIX or b":import:" not in command[-1]:
+        return None
+    name, _, _, _, state, ranges = command[-1].rsplit(b":", 5)
+    bounds = (text.partition(b"-") for text in ranges.split())
+    return name, state, [(int(first), int(last)) for first, _, last in bounds]
 
 
 def is_being_imported(imports: ImportedRanges, key: bytes) -> bool:
