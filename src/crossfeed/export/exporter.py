@@ -101,6 +101,10 @@ class TableExporter:
         log.write_checkpoint_if_due()
         return True
 
+    def has_damaged_commit(self) -> bool:
+        """Return whether readers may get wrong rows until the next `export_latest_version`."""
+        return self._log is not None and self._log.has_damaged_commit()
+
     def record_failure(self, message: str) -> None:
         """A pin keeps the view's dead objects, so an export that keeps failing releases it."""
         now, record = self._clock(), self._record.value

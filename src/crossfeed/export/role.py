@@ -43,6 +43,7 @@ _POLL_INTERVAL = 0.2
 _PIN_REPORT_INTERVAL = 1.0
 _STORE_CHECK_INTERVAL = 5.0
 _UNPUBLISHED_POLL_INTERVAL = 1.0
+_COMMIT_CHECK_INTERVAL = 1.0
 _MAX_RETRY_DELAY = 30.0
 _logger = logging.getLogger(__name__)
 
@@ -167,6 +168,12 @@ def _export_periodically(
             if exporter:
                 with suppress(FencedError):
                     exporter.record_failure(str(error))
+        checked_at = time.monotonic()
         while (time.monotonic() < due_at or not retries.is_due()) and find_export() == export:
             time.sleep(_POLL_INTERVAL)
+            if exporter and checked_at + _COMMIT_CHECK_INTERVAL <= time.monotonic() < due_at:
+                with suppress(CrossfeedError):  # The next export reports it.
+                    if exporter.has_damaged_commit():
+                        break
+                checked_at = time.monotonic()
     unreadable_objects.pop(url, None)

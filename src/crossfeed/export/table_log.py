@@ -29,7 +29,7 @@ successor inherits the marker, so it is deleted only after a fenced write has gi
 import math
 import re
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from uuid import UUID, uuid4
 
@@ -157,6 +157,13 @@ class TableLog:
         self._check_existence(names[:_CHECKED_FILE_COUNT])
         self._unchecked_names = set(names[_CHECKED_FILE_COUNT:])
 
+    def has_damaged_commit(self) -> bool:
+        """Return whether a commit that `head` needs differs from what was written."""
+        checksums = {name: item for name, item in self._log_checksums.items() if name.endswith(".json")}
+        if self.head:
+            checksums[get_commit_name(self.head.number)] = zlib.crc32(self._head_commit)
+        return bool(self._find_damaged_files(checksums))
+
     def create_file_id(self) -> UUID:
         """Return the id of one more file for the next version."""
         file_id = create_file_id(self._record.value.table_id, self._next_number)
@@ -230,7 +237,7 @@ class TableLog:
         commit_count = head.table_version - last.number if last else _CHECKPOINT_INTERVAL
         is_last_expired = last and self._has_expired(last)
         is_due = commit_count >= (1 if is_last_expired else _CHECKPOINT_INTERVAL) or not self._log_checksums
-        if (damaged_names := self._find_damaged_files()) or is_due:
+        if (damaged_names := self._find_damaged_files(self._log_checksums)) or is_due:
             self._check_no_other_writer()
             files = self._encode_checkpoint_files(damaged_names)
             for name, data in files.items():
@@ -295,10 +302,10 @@ class TableLog:
                 f"another writer has committed version {min(numbers)} of {self._location.url}", RESET_HINT
             )
 
-    def _find_damaged_files(self) -> list[str]:
+    def _find_damaged_files(self, checksums: Mapping[str, int]) -> list[str]:
         return [
             name
-            for name, checksum in self._log_checksums.items()
+            for name, checksum in checksums.items()
             if zlib.crc32(self._location.read_optional(name) or b"") != checksum
         ]
 
