@@ -92,7 +92,7 @@ class DataFileReader:
         constants, stored_names = {}, {}
         for name, column in self._columns.items():
             key = match_name(column.physical_name, partition_values)
-            if key is None and (stored_name := _find_stored_name(column, parquet_file)):
+            if key is None and (stored_name := find_stored_name(column, parquet_file)):
                 stored_names[name] = stored_name
             else:
                 constants[name] = parse_partition_value(key and partition_values[key], column)
@@ -139,7 +139,7 @@ class DataFileReader:
         return np.frombuffer(indexes.to_array(), np.int64)
 
 
-def _find_stored_name(column: DeltaColumn, parquet_file: pq.ParquetFile) -> str | None:
+def find_stored_name(column: DeltaColumn, parquet_file: pq.ParquetFile) -> str | None:
     """Return the column's name in the file, or None if the file was written before the column was added."""
     schema = parquet_file.schema_arrow
     names_by_id = {field_id: f.name for f in schema if (field_id := get_field_id(f)) is not None}

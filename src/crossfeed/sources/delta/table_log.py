@@ -17,6 +17,7 @@ from crossfeed.sources.delta.backfill import ChunkReader
 from crossfeed.sources.delta.commit_files import CommitFiles
 from crossfeed.sources.delta.consolidation import check_snapshot_keys, read_net_changes
 from crossfeed.sources.delta.directory import MissingFileError, TableDirectory
+from crossfeed.sources.delta.earlier_values import may_have_wrong_values
 from crossfeed.sources.delta.profile import get_log_retention_seconds
 from crossfeed.sources.delta.replay import fetch_checkpoint_version, load_snapshot
 from crossfeed.sources.delta.schema import DeltaColumn
@@ -27,7 +28,7 @@ _MAX_TRUSTED_RETENTION_SECONDS = 60.0  # An unread commit may have shortened the
 
 
 class _ColumnReplacedError(LogGapError):
-    """A captured column has another type or `partition_time_zone`, or is another column of its name."""
+    """A captured column has another type or decoding, or is another column of its name."""
 
 
 class TableCursor(msgspec.Struct, frozen=True):
@@ -36,6 +37,7 @@ class TableCursor(msgspec.Struct, frozen=True):
     Attributes:
         fingerprint: Identifies the version's commit file. None if log cleanup had removed the file.
         column_identities: `DeltaColumn.identity` of each captured column.
+        has_checked_values: False from the releases before 0.5.0, which `earlier_values` must check.
     """
 
     table_id: str
@@ -43,6 +45,7 @@ class TableCursor(msgspec.Struct, frozen=True):
     fingerprint: str | None
     primary_key: tuple[str, ...]
     column_identities: dict[str, str]
+    has_checked_values: bool = False
 
 
 class TableLog:
@@ -126,6 +129,10 @@ class TableLog:
                 # Only the cursor's list of files shows which actions are repetitions.
                 base = self._snapshot or self._load_base(self.cursor.version, version)
                 self._check_identities(self._list_identities(base))
+                if not self.cursor.has_checked_values and may_have_wrong_values(base, self.table):
+                    raise _ColumnReplacedError(
+                        f"{self.directory.label}: an earlier release may have decoded some values wrongly"
+                    )
                 commits = self.commit_files.read_commits(self.cursor.version, version)
                 snapshot = self._check_snapshot(Snapshot(self.directory, commits, base)) if commits else base
                 self._check_earlier_types(base, commits, snapshot)
@@ -135,7 +142,14 @@ class TableLog:
         self._snapshot, self.columns = snapshot, snapshot.columns
         self._recent_snapshots.append(snapshot)
         identities = self._list_identities(snapshot)
-        self.cursor = TableCursor(snapshot.table_id, version, fingerprint, self.table.primary_key, identities)
+        self.cursor = TableCursor(
+            snapshot.table_id,
+            version,
+            fingerprint,
+            self.table.primary_key,
+            identities,
+            has_checked_values=True,
+        )
 
     def _load_base(self, version: int, head_version: int) -> Snapshot:
         """A version before the head may lack the feed, or a column that is newly captured."""

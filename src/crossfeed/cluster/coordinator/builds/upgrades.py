@@ -6,6 +6,7 @@ shared mirror with which release 0.4 may have undone the reload of a view.
 """
 
 import logging
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -17,6 +18,8 @@ from crossfeed.cluster.coordinator.builds.gaps import Gap
 from crossfeed.cluster.coordinator.builds.swaps import is_disagreeing
 from crossfeed.cluster.coordinator.builds.transitions import request_repairs
 from crossfeed.config.pipeline import Config
+from crossfeed.model.plan import Mirror
+from crossfeed.model.predicates import list_predicate_columns
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import ViewDefinition, ViewSnapshot, get_view_key, read_view_snapshot
@@ -86,6 +89,15 @@ def _list_sources_without_checksums(config: Config) -> set[str]:
     return {name for name, source in config.sources.items() if source.type == "delta"}
 
 
+def list_wrongly_pruned_sources(mirrors: Iterable[Mirror]) -> set[str]:
+    """A Delta file was skipped by its statistics, although an error cell in it counts as NULL."""
+    return {
+        mirror.table.source
+        for mirror in mirrors
+        if set(mirror.table.null_on_error).intersection(list_predicate_columns(mirror.predicate))
+    }
+
+
 def request_upgrade_repairs(config: Config, metadata: MetadataStore) -> None:
     """Call it before any maintainer starts. After a crash, a request may be repeated, which is harmless."""
     views = read_view_snapshot(metadata)
@@ -94,7 +106,8 @@ def request_upgrade_repairs(config: Config, metadata: MetadataStore) -> None:
         return
     skipped_sources = _list_sources_without_checksums(config)
     for definition in views.catalog.definitions:
-        shard_ids = [key for key in definition.get_tables_by_shard() if key.source not in skipped_sources]
+        skipped = skipped_sources - list_wrongly_pruned_sources(definition.plan.mirrors)
+        shard_ids = [key for key in definition.get_tables_by_shard() if key.source not in skipped]
         record = views.records.get(definition.build)
         if record is None or definition.build not in builds or not shard_ids:
             continue
