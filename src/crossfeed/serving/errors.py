@@ -214,6 +214,8 @@ def translate_query_errors() -> Iterator[None]:
     try:
         with translate_transient_errors():
             yield
+    except MemoryError as error:
+        raise build_sql_error("out of memory", "an allocation exceeds the node's free memory") from error
     except (duckdb.Error, OSError, pa.ArrowException) as error:
         raise translate_duckdb_error(error) from error
     except UnicodeDecodeError as error:  # DuckDB's message quotes the bytes of a BLOB.

@@ -27,20 +27,20 @@ class NodeField(IntEnum):
     CLOCK_OFFSET = 1  # The pipeline's time minus the monotonic time.
     IS_TIME_KNOWN = 2
     WRITER_BYTES = 3  # With the shared heap, and with all processes that are no readers.
+    MIN_SNAPSHOT_TIME = 4  # Older snapshots hold too much memory, and must be released.
 
 
 class ReaderField(IntEnum):
     HEARTBEAT_AT = 0
     PRIVATE_BYTES = 1
     GROWTH_BYTES = 2  # Since the start of its oldest running query.
-    DUCKDB_BYTES = 3
-    UNSPILLABLE_BYTES = 4
-    IDLE_STREAM_COUNT = 5
-    RESERVED_BYTES = 6
-    BASELINE_BYTES = 7  # `PRIVATE_BYTES` without the queries that have reserved memory.
-    LARGE_RESERVATION_COUNT = 8
-    RESERVATION_REQUESTED_AT = 9  # By its oldest query that waits for memory, or 0.
-    MEMORY_WAITER_COUNT = 10
+    UNSPILLABLE_BYTES = 3
+    IDLE_STREAM_COUNT = 4
+    RESERVED_BYTES = 5
+    BASELINE_BYTES = 6  # `PRIVATE_BYTES` without the queries that have reserved memory.
+    LARGE_RESERVATION_COUNT = 7
+    RESERVATION_REQUESTED_AT = 8  # By its oldest query that waits for memory, or 0.
+    MEMORY_WAITER_COUNT = 9
 
 
 class WorkClass(IntEnum):
@@ -93,8 +93,10 @@ class NodeState:
 
     def count_working_queries(self, min_class: WorkClass = WorkClass.SHORT) -> int:
         """Count those that have a slot of at least `min_class`, and do not wait for memory."""
-        waiter_count = self.readers[:, ReaderField.MEMORY_WAITER_COUNT].sum()
-        return int(self._queue_headers[min_class:, :, 0].sum() - waiter_count)
+        return int(self._queue_headers[min_class:, :, 0].sum()) - self.count_memory_waiters()
+
+    def count_memory_waiters(self) -> int:
+        return int(self.readers[:, ReaderField.MEMORY_WAITER_COUNT].sum())
 
     def write_queue(
         self, running: list[QueueEntry], waiting: list[QueueEntry], work_class: WorkClass = WorkClass.SHORT

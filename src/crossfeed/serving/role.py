@@ -32,6 +32,7 @@ from crossfeed.serving.node_state import NodeField
 from crossfeed.serving.processes import messages
 from crossfeed.serving.processes.client_router import ClientRouter
 from crossfeed.serving.processes.fork_server import ForkServer
+from crossfeed.serving.processes.memory_control import MemoryControl
 from crossfeed.serving.processes.messages import ReaderSettings, Root
 from crossfeed.serving.processes.pool import ReaderPool, ReaderProcess
 from crossfeed.serving.processes.query_node import QueryNode
@@ -185,6 +186,7 @@ def _open_store(
     has_copies = config.save_to_bucket and node.config.metadata is not None
     store = ViewStore(cache_directory, row_bytes, pool.publisher.set_roots, checkpoint_name, has_copies)
     pool.count_row_bytes = store.buffer_pool.count_resident_bytes
+    MemoryControl(pool.state, read_memory_limit(config), store.buffer_pool).start_threads()
     return pool, store
 
 

@@ -1,4 +1,4 @@
-"""Interrupts queries that are canceled or past their timeout, or that use the writer's memory."""
+"""Interrupts queries that are canceled or past their timeout, or that take the node past its memory limit."""
 
 import asyncio
 import itertools
@@ -11,94 +11,94 @@ from dataclasses import dataclass
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.errors import build_sql_error
 from crossfeed.serving.execution.database import QueryDatabase
-from crossfeed.serving.memory_budget import measure_private_memory
+from crossfeed.serving.memory_budget import measure_private_memory, measure_proportional_memory
 from crossfeed.serving.node_state import NodeField, ReaderField
-from crossfeed.serving.store.instance import measure_memory, read_default_memory_limit
+from crossfeed.serving.store.instance import measure_memory
 
-_MIN_GROWTH_BYTES = 2**30
+_MIN_GROWTH_BYTES = 2**29
 _TOLERANCE_BYTES = 2**26
 _IDLE_POLLS_PER_MEASUREMENT = 10
+_BLOCKS_BEFORE_CANCELLATION = 4
 
 
 @dataclass
 class _MemoryUsage:
-    """The memory of all readers, and of the query's own, during one query."""
+    """The memory of all readers, and of the query's own, when the query was first seen."""
 
-    initial_bytes: int
+    initial_bytes: float
     initial_own_bytes: float
-    peak_counted_bytes: float = 0
 
 
 class MemoryGrowthLimit:
-    """Cancels queries by the memory of the readers, most of which DuckDB does not count.
+    """Fails the queries that take the node past `memory_limit`. DuckDB does not count most of their memory.
 
-    The size alone would also fail every query of a node whose key indexes have outgrown `memory_limit`.
-    Memory is not measured by query. So the last one that started before the growth is canceled first, and
-    the others only if the growth continues.
+    The size alone would also fail every query of a node whose key indexes have outgrown the limit, so the
+    readers must have grown too. Memory is not measured by query. So large allocations fail first, which
+    ends a query that makes them. Then the last query that started before the growth is canceled, and the
+    others only if the growth continues.
     """
 
-    def __init__(self, database: QueryDatabase, max_process_bytes: float = math.inf) -> None:
-        """Memory that DuckDB counts may take the process past `memory_limit`, up to `max_process_bytes`."""
+    def __init__(self, database: QueryDatabase) -> None:
         self._database = database
-        self._max_process_bytes = max_process_bytes
-        self._max_growth = max(database.query_limits.total_bytes // 2, _MIN_GROWTH_BYTES)
         self._usages: dict[tuple[Cancellation, float], _MemoryUsage] = {}
-        self._bytes_at_cancellation: int | None = None
+        self._candidates: set[tuple[Cancellation, float]] = set()
+        self._bytes_at_cancellation: float | None = None
+        self._block_count, self._last_own_bytes = 0, 0.0
 
-    def check_queries(
-        self, cancellations: Sequence[Cancellation], used_bytes: int, counted_bytes: float = 0
-    ) -> None:
-        """`used_bytes` is the memory of all readers. DuckDB limits `counted_bytes` of it, by spilling."""
-        state = self._database.node_state
-        process_bytes = used_bytes + state.values[NodeField.WRITER_BYTES]
+    def check_queries(self, cancellations: Sequence[Cancellation], used_bytes: float) -> None:
+        """`used_bytes` is the memory of all readers."""
+        state, allocation_limit = self._database.node_state, self._database.allocation_limit
         own_bytes = state.own[ReaderField.PRIVATE_BYTES]
-        keys = [(item, item.admitted_at) for item in cancellations]
-        self._usages = {
-            key: self._usages.get(key) or _MemoryUsage(used_bytes, own_bytes)
-            for key in keys
-            if key[1] < math.inf
-        }
+        keys = {(item, item.admitted_at) for item in cancellations if item.admitted_at < math.inf}
+        if self._candidates - keys:  # The growth was probably that of the query that has ended.
+            self._usages.clear()
+        self._usages = {key: self._usages.get(key) or _MemoryUsage(used_bytes, own_bytes) for key in keys}
         state.own[ReaderField.GROWTH_BYTES] = max(
             [0, *(own_bytes - usage.initial_own_bytes for usage in self._usages.values())]
         )
-        candidates = []
-        for (cancellation, _), usage in self._usages.items():
-            # The allocator returns freed memory to the system only later.
-            usage.peak_counted_bytes = max(usage.peak_counted_bytes, counted_bytes)
-            has_grown = used_bytes - usage.initial_bytes > self._max_growth
-            if has_grown and process_bytes > self._get_process_limit(usage):
-                candidates.append(cancellation)
-        if not (candidates and state.has_maximum(ReaderField.GROWTH_BYTES)):
-            self._bytes_at_cancellation = None
-        elif self._bytes_at_cancellation is None:
+        is_exceeded = used_bytes + state.values[
+            NodeField.WRITER_BYTES
+        ] > self._database.query_limits.total_bytes and state.has_maximum(ReaderField.GROWTH_BYTES)
+        self._candidates = {
+            key
+            for key, usage in self._usages.items()
+            if is_exceeded and used_bytes - usage.initial_bytes > _MIN_GROWTH_BYTES
+        }
+        is_growing, self._last_own_bytes = own_bytes > self._last_own_bytes, own_bytes
+        if not self._candidates:
+            self._bytes_at_cancellation, self._block_count = None, 0
+            return
+        if allocation_limit:
+            if is_growing:
+                allocation_limit.block_large_allocations()
+            self._block_count += 1
+            if self._block_count <= _BLOCKS_BEFORE_CANCELLATION:
+                return
+        if self._bytes_at_cancellation is None:
             self._bytes_at_cancellation = used_bytes
-            self._cancel_query(self._find_last_query_before_growth())
-        elif used_bytes - self._bytes_at_cancellation > self._max_growth // 4:
-            for cancellation in candidates:
-                self._cancel_query(cancellation)
-
-    def _get_process_limit(self, usage: _MemoryUsage) -> float:
-        total_bytes = self._database.query_limits.total_bytes
-        extended_bytes = total_bytes + min(usage.peak_counted_bytes, self._max_growth)
-        return max(total_bytes, min(extended_bytes, self._max_process_bytes))
+            _cancel_query(self._find_last_query_before_growth())
+        elif used_bytes - self._bytes_at_cancellation > _MIN_GROWTH_BYTES // 2:
+            for cancellation, _ in self._candidates:
+                _cancel_query(cancellation)
 
     def _find_last_query_before_growth(self) -> Cancellation:
         max_bytes = min(usage.initial_bytes for usage in self._usages.values()) + _TOLERANCE_BYTES
         keys = [key for key, usage in self._usages.items() if usage.initial_bytes <= max_bytes]
         return max(keys, key=lambda key: key[1])[0]
 
-    def _cancel_query(self, cancellation: Cancellation) -> None:
-        cause = f"the process grew by more than {self._max_growth >> 20} MiB during the query"
-        cancellation.cancel_statement(build_sql_error("out of memory", cause))
+
+def _cancel_query(cancellation: Cancellation) -> None:
+    cause = f"the node passed its limit, and grew by more than {_MIN_GROWTH_BYTES >> 20} MiB during the query"
+    cancellation.cancel_statement(build_sql_error("out of memory", cause))
 
 
 async def watch_queries(
     database: QueryDatabase, list_cancellations: Callable[[], Sequence[Cancellation]]
 ) -> None:
     """The limits are for all readers together. The one that uses the most cancels a query of its own."""
-    state, growth_limit = database.node_state, MemoryGrowthLimit(database, read_default_memory_limit())
-    # Of these, the pages that a reader has not written to are shared with the other readers.
-    initial_bytes = measure_private_memory()
+    state, growth_limit = database.node_state, MemoryGrowthLimit(database)
+    # The writer counts the pages that this process shares with the fork server.
+    shared_bytes = max(measure_private_memory() - measure_proportional_memory(), 0)
     with database.open_cursor() as cursor:
         for number in itertools.count():
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
@@ -111,18 +111,16 @@ async def watch_queries(
             is_busy = oldest and time.monotonic() - oldest.admitted_at > POLL_INTERVAL_SECONDS
             if is_busy or number % _IDLE_POLLS_PER_MEASUREMENT == 0:
                 with suppress(OSError):  # Clients may hold every file descriptor.
-                    database.memory_budget.record_private_bytes(measure_private_memory() - initial_bytes)
+                    database.memory_budget.record_private_bytes(measure_private_memory() - shared_bytes)
+                if database.allocation_limit:
+                    database.allocation_limit.renew_limit()
             if not (oldest and is_busy):
                 state.own[ReaderField.GROWTH_BYTES : ReaderField.UNSPILLABLE_BYTES + 1] = 0
                 continue
-            reader_bytes = initial_bytes + int(state.readers[:, ReaderField.PRIVATE_BYTES].sum())
-            # DuckDB's memory is part of the readers'. Asking for it takes milliseconds of the event loop.
+            reader_bytes = state.readers[:, ReaderField.PRIVATE_BYTES].sum()
+            growth_limit.check_queries(cancellations, reader_bytes)
+            # DuckDB does not enforce this limit itself. Asking it takes milliseconds of the event loop.
             is_near_limit = reader_bytes > database.query_limits.unspillable_bytes // 2
-            duckdb_bytes = state.compute_total(
-                ReaderField.DUCKDB_BYTES, is_near_limit and measure_memory(cursor)
-            )
-            growth_limit.check_queries(cancellations, reader_bytes, duckdb_bytes)
-            # DuckDB does not enforce this limit itself.
             unspillable_bytes = state.compute_total(
                 ReaderField.UNSPILLABLE_BYTES, is_near_limit and measure_memory(cursor, "ALLOCATOR")
             )

@@ -6,6 +6,7 @@ import pytest
 
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError
+from crossfeed.serving.node_state import NodeField
 from crossfeed.serving.watchdog import MemoryGrowthLimit
 from tests.serving.gateway import FREIGHT_SQL, Gateway, fetch_count, load_view
 from tests.serving.shards import ShardedGateway
@@ -144,12 +145,12 @@ def test_only_queries_during_which_the_process_outgrew_its_limit_are_canceled(sm
     earlier.admitted_at = 1.0
     limit.check_queries([earlier, later, idle], 2 * 2**30)
     later.admitted_at = 2.0
-    limit.check_queries([earlier, later, idle], 11 * 2**28)
+    limit.check_queries([earlier, later, idle], 9 * 2**28)
     earlier.raise_if_canceled()
-    limit.check_queries([earlier, later, idle], 14 * 2**28)
+    limit.check_queries([earlier, later, idle], 11 * 2**28)
     later.raise_if_canceled()
     idle.raise_if_canceled()
-    with pytest.raises(SqlError, match="grew by more than 1024 MiB"):
+    with pytest.raises(SqlError, match="grew by more than 512 MiB"):
         earlier.raise_if_canceled()
 
 
@@ -174,12 +175,12 @@ def test_growth_cancels_one_query_unless_it_continues(small_gateway, second_star
     assert all(map(_is_canceled, queries))
 
 
-@pytest.mark.parametrize(("max_process_mib", "failing_mib"), [(9000, 1600), (1350, 1400)])
-def test_spillable_memory_raises_the_process_limit(small_gateway, max_process_mib, failing_mib):
-    limit, query = MemoryGrowthLimit(small_gateway.database, max_process_mib << 20), Cancellation()
-    query.admitted_at = 1.0
-    for process_mib, counted_mib in ((100, 0), (1300, 1200), (1300, 0)):
-        limit.check_queries([query], process_mib << 20, counted_mib << 20)
-    assert not _is_canceled(query)
-    limit.check_queries([query], failing_mib << 20, 1200 << 20)
-    assert _is_canceled(query)
+def test_query_fails_as_soon_as_its_growth_takes_the_node_past_its_limit(tmp_path):
+    with Gateway(tmp_path, memory_limit="8GiB") as gateway:
+        limit, query = MemoryGrowthLimit(gateway.database), Cancellation()
+        query.admitted_at, gateway.database.node_state.values[NodeField.WRITER_BYTES] = 1.0, 7 * 2**30
+        for reader_mib in (100, 1000):
+            limit.check_queries([query], reader_mib << 20)
+        assert not _is_canceled(query)
+        limit.check_queries([query], 1050 << 20)
+        assert _is_canceled(query)

@@ -15,6 +15,7 @@ from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.status import SnapshotId
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.admission import Cancellation
+from crossfeed.serving.allocation_limit import AllocationLimit
 from crossfeed.serving.execution.local_query import LocalQuery
 from crossfeed.serving.memory_budget import MemoryBudget
 from crossfeed.serving.node_state import NodeState
@@ -64,6 +65,7 @@ class QueryDatabase(ViewStore):
         self.system_catalog = read_system_catalog(self._instance)
         self.query_limits = limits = get_query_limits(self._instance, config, len(self.node_state.readers))
         self.memory_budget = MemoryBudget(self.node_state, limits.total_bytes)
+        self.allocation_limit: AllocationLimit | None = None  # Only a process of its own may have one.
         self.query_queue = QueryQueue(
             limits, config.queue_timeout_seconds or math.inf, self.node_state, self.memory_budget
         )

@@ -20,6 +20,7 @@ from functools import partial
 from crossfeed.columnar.allocators import limit_free_memory
 from crossfeed.model.concurrency import count_cores
 from crossfeed.serving.execution.database import QueryDatabase
+from crossfeed.serving.processes.memory_control import FORK_SERVER_NAME, READER_NAME
 from crossfeed.serving.processes.messages import ReaderSettings
 from crossfeed.serving.processes.reader import run_reader
 from crossfeed.serving.sql.postgres.data_directory import prepare_image
@@ -42,7 +43,7 @@ class ForkServer:
         limit_free_memory(count_cores())
         self.connection, server_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with server_end:
-            _fork_process("crossfeed-forks", partial(_serve_requests, server_end), self.connection)
+            _fork_process(FORK_SERVER_NAME, partial(_serve_requests, server_end), self.connection)
 
     def send_settings(self, settings: ReaderSettings, heap_descriptor: int, state_descriptor: int) -> None:
         socket.send_fds(self.connection, [pickle.dumps(settings)], [heap_descriptor, state_descriptor])
@@ -82,7 +83,7 @@ def _serve_requests(connection: socket.socket) -> None:
             return
         try:
             run = partial(run_reader, settings, int.from_bytes(data), *shared_descriptors, *descriptors)
-            _fork_process("crossfeed-query", run, connection)
+            _fork_process(READER_NAME, run, connection)
         except OSError as error:
             _logger.error("cannot start a reader process: %s", error)
         for descriptor in descriptors:

@@ -253,9 +253,6 @@ class ReaderPool:
 
     def _check_readers(self) -> None:
         """A reader cancels its own queries when memory is short. This is for one that cannot."""
-        with suppress(OSError):  # Clients may hold every file descriptor.
-            heap_bytes = 512 * os.fstat(get_shared_heap().descriptor).st_blocks
-            self.state.values[NodeField.WRITER_BYTES] = measure_private_memory() + heap_bytes
         for reader in self._readers.values():
             if not reader.has_started.is_set() or reader.was_killed:
                 continue

@@ -20,6 +20,7 @@ from crossfeed.cluster.transport.messages import (
 )
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import split_partitions
+from crossfeed.serving.node_state import NodeField
 from crossfeed.serving.processes.fragment_router import FragmentRouter
 from crossfeed.serving.processes.pool import ReaderPool
 from crossfeed.serving.sharding.fragment_requests import FragmentRequests
@@ -84,7 +85,8 @@ class QueryNode:
             await asyncio.sleep(_REPORT_INTERVAL)
             self._send_report()
             if self._held:
-                await asyncio.to_thread(self._held.snapshots.release_expired, started_at)
+                min_time = self._pool.state.values[NodeField.MIN_SNAPSHOT_TIME]
+                await asyncio.to_thread(self._held.snapshots.release_expired, started_at, min_time)
 
     def _build_report(self) -> QueryNodeReport:
         held = self._held
@@ -131,7 +133,7 @@ class QueryNode:
                 follower = self._held.follower
                 follower.is_stopping |= message.shard != self._held.shard
                 follower.receive_catalog(message.view_names, message.next_build, message.targets)
-                self._held.snapshots.renew_leases(message.served_ids)
+                self._held.snapshots.renew_served(message.served_ids)
             case ViewReport() if self._held:
                 self._held.follower.receive_report(message)
 

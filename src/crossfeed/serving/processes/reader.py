@@ -1,6 +1,7 @@
 """A reader process: it runs clients' sessions or gateways' fragments on replicas of the writer's versions."""
 
 import asyncio
+import gc
 import itertools
 import os
 import signal
@@ -20,8 +21,10 @@ from crossfeed.columnar.allocators import release_free_memory
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.serving.administration.messages import CollectActivity, SignalSession
 from crossfeed.serving.admission import end_time_slice
+from crossfeed.serving.allocation_limit import AllocationLimit
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.execution.database import QueryDatabase
+from crossfeed.serving.memory_budget import MemoryBudget
 from crossfeed.serving.node_state import NodeField, NodeState, ReaderField
 from crossfeed.serving.processes import messages
 from crossfeed.serving.processes.channel import Channel, Failure, encode_message
@@ -30,12 +33,13 @@ from crossfeed.serving.sessions.server import SessionServer
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sharding.fragment_server import FragmentServer
 from crossfeed.serving.shared_memory import SharedMapping
+from crossfeed.serving.sql.sized_cache import shrink_caches
 from crossfeed.serving.store.sharing import Subscriber, Update
 from crossfeed.serving.store.version_bounds import UpperBoundCache
 from crossfeed.serving.store.view_state import SnapshotConfirmation, SnapshotScope
 from crossfeed.serving.wire.connections import KEY_LENGTH
 
-_REPORT_INTERVAL, _RELEASE_INTERVAL = 0.25, 10.0
+_REPORT_INTERVAL, _RELEASE_INTERVAL, _CHECKS_PER_RELEASE = 0.25, 2.0, 5
 _IDLE_SECONDS = 0.25
 _REPORTS_PER_USAGE, _RESTART_CHECK_INTERVAL = 8, 5.0
 
@@ -52,11 +56,19 @@ def run_reader(settings: ReaderSettings, index: int, *descriptors: int) -> None:
     asyncio.new_event_loop().run_until_complete(run())  # `asyncio.run` would wait for blocked threads.
 
 
-async def _release_memory() -> None:
-    """Otherwise each reader would keep the memory of its largest query."""
-    while True:
+async def _release_memory(budget: MemoryBudget) -> None:
+    """Otherwise each reader would keep the memory of its largest query, and arrays in reference cycles."""
+
+    def release_memory(is_short: bool) -> None:
+        if is_short:
+            shrink_caches()
+        gc.collect()
+        release_free_memory()
+
+    for number in itertools.count(1):
         await asyncio.sleep(_RELEASE_INTERVAL)
-        await asyncio.to_thread(release_free_memory)
+        if (is_short := budget.unused_bytes < 0) or number % _CHECKS_PER_RELEASE == 0:
+            await asyncio.to_thread(release_memory, is_short)
 
 
 class _Reader:
@@ -92,6 +104,9 @@ class _Reader:
             self._state,
             self._wait_for_updates,
         )
+        self._allocation_limit = self._database.allocation_limit = AllocationLimit(
+            self._database.memory_budget
+        )
         self._query_nodes = (
             QueryNodeClient(Network(settings.cluster, settings.pipeline_id)) if settings.is_sharded else None
         )
@@ -106,7 +121,13 @@ class _Reader:
             return
         self._channel.notify(messages.ReaderReady(os.getpid()))
         tasks = map(
-            asyncio.ensure_future, [self._channel.run(), self._send_reports(), _release_memory(), *services]
+            asyncio.ensure_future,
+            [
+                self._channel.run(),
+                self._send_reports(),
+                _release_memory(self._database.memory_budget),
+                *services,
+            ],
         )
         finished, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
         finished.pop().result()
@@ -149,6 +170,7 @@ class _Reader:
         def receive_client() -> None:
             key, descriptors, _, _ = socket.recv_fds(self._client_source, KEY_LENGTH, 1)
             if descriptors:
+                self._allocation_limit.renew_limit()
                 sessions.start_connection(key, socket.socket(fileno=descriptors[0]))
             elif key:  # This process has no free descriptor.
                 self.close_connection(key)
@@ -252,6 +274,7 @@ class _Reader:
             await self._channel.request(messages.SendRows(message.fragment_id, rows))
 
         self._read_at = time.monotonic()
+        self._allocation_limit.renew_limit()
         self._apply_updates()
         version = self._subscriber.load_value(message.version)
         return self._fragments.run_fragment(message.request, version, send_rows)

@@ -1,7 +1,7 @@
 """Evaluation of a scan's expressions in DuckDB, on dictionaries or on rows."""
 
 import threading
-from collections import OrderedDict, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Hashable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, TypeVar
@@ -15,12 +15,13 @@ from crossfeed.model.stored_view import StoredView
 from crossfeed.model.types import get_arrow_type, get_carried_type
 from crossfeed.serving.errors import SqlError
 from crossfeed.serving.scan_requests import Call, Value
+from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.sql.values.time_zones import get_duckdb_zone
 
 ResultT = TypeVar("ResultT")
 
 _MAX_CACHE_BYTES = 128 << 20
-_ENTRY_BYTES = 16 << 10
+_ENTRY_BYTES = 12 << 10
 
 
 class CursorPool:
@@ -47,8 +48,7 @@ class EvaluationContext(CursorPool):
 
     def __init__(self, open_cursor: Callable[[], duckdb.DuckDBPyConnection]) -> None:
         super().__init__(open_cursor)
-        self._results: OrderedDict[Hashable, tuple[Any, int]] = OrderedDict()
-        self._byte_count = 0
+        self._results: SizedCache[tuple[Any]] = SizedCache(_MAX_CACHE_BYTES)
         self._lock = threading.Lock()
         self._running: dict[duckdb.DuckDBPyConnection, Callable[[], None]] = {}
 
@@ -78,18 +78,10 @@ class EvaluationContext(CursorPool):
         return key in self._results
 
     def get_or_compute(self, key: Hashable, compute: Callable[[], ResultT], byte_count: int = 0) -> ResultT:
-        with self._lock:
-            if key in self._results:
-                self._results.move_to_end(key)
-                return self._results[key][0]
-        result, byte_count = compute(), byte_count + _ENTRY_BYTES
-        with self._lock:
-            if key not in self._results:
-                self._results[key] = (result, byte_count)
-                self._byte_count += byte_count
-            while self._byte_count > _MAX_CACHE_BYTES:
-                self._byte_count -= self._results.popitem(last=False)[1][1]
-        return result
+        if (entry := self._results.get(key)) is None:
+            entry = (compute(),)
+            self._results.put(key, entry, byte_count + _ENTRY_BYTES)
+        return entry[0]
 
 
 def list_columns(values: Sequence[Value]) -> list[InputColumn]:

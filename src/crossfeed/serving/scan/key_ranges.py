@@ -66,7 +66,12 @@ def compute_in_ranges(
     group_count = min(len(counts) * stride ** (np.sum(counts == 1) / max(len(counts), 1)), group.maximum)
     memory_share = group_count * state_bytes / plan.context.max_state_bytes
     # Each further range of an unclustered key reads all blocks, so fewer threads get more memory each.
-    thread_count = plan.context.thread_count if spread < 1 else max(plan.context.thread_count // 2, 1)
+    # That does not pay while other scans wait for this one's memory, and so cannot use the cores.
+    thread_count = plan.context.thread_count
+    if spread == 1 and plan.context.node_state.count_memory_waiters():
+        thread_count = max(plan.context.choose_thread_count(), thread_count // 2)
+    elif spread == 1:
+        thread_count = max(thread_count // 2, 1)
     range_count = max(
         thread_count * math.ceil(_HASHED_FACTOR * memory_share),
         min(int(1 / spread), plan.max_row_count // _MIN_RANGE_ROW_COUNT),

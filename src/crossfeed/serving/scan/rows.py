@@ -7,13 +7,12 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import replace
-from functools import partial
 
 import duckdb
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, is_variable_width
+from crossfeed.columnar.arrays import Indexes, get_offsets_and_data, is_variable_width
 from crossfeed.model.deltas import get_data_name
 from crossfeed.model.types import get_arrow_type
 from crossfeed.serving.scan.compiler import get_fact_index
@@ -85,7 +84,23 @@ class RowStream:
             raise
 
     def _read_tasks(self, tasks: Sequence[Task], shape: tuple[int, int]) -> Iterator[pa.RecordBatch]:
-        yield from map(self._build_batch, self._plan.emit_words(tasks, shape))
+        for words in self._plan.emit_words(tasks, shape):
+            yield from map(self._build_batch, self._split_words(words))
+
+    def _split_words(self, words: np.ndarray) -> list[np.ndarray]:
+        """Return parts of about `_MAX_BATCH_BYTES`. Many rows may refer to a dictionary's longest value."""
+        sizes = None
+        for operand, codes in zip(self._operands.values(), words, strict=False):
+            if (dictionary := operand.dictionary) and is_variable_width(dictionary.type):
+                offsets, _ = get_offsets_and_data(dictionary)
+                if (offsets[-1] - offsets[0]) * len(codes) > _MAX_BATCH_BYTES:
+                    # A NULL is clipped to the first offset twice, and so has no bytes.
+                    lengths = offsets.take(codes + 1, mode="clip") - offsets.take(codes, mode="clip")
+                    sizes = lengths if sizes is None else sizes + lengths
+        if sizes is None or sizes.sum() <= 2 * _MAX_BATCH_BYTES:
+            return [words]
+        starts = np.flatnonzero(np.diff(np.cumsum(sizes) // _MAX_BATCH_BYTES)) + 1
+        return np.split(words, starts, axis=1)
 
     def _read_in_parallel(self, shape: tuple[int, int]) -> Iterator[pa.RecordBatch]:
         """Let the pool's idle threads read ahead, once the reader has asked for more than the first part."""
@@ -97,11 +112,11 @@ class RowStream:
                 for part in itertools.islice(
                     parts, min(context.thread_count, _MAX_READ_AHEAD) - len(pending)
                 ):
-                    pending.append((part, context.executor.submit(partial(list, part))))
+                    pending.append((part, context.executor.submit(_read_ahead, part)))
                 if not pending:
                     return
                 part, future = pending.popleft()
-                yield from part if future.cancel() else future.result()
+                yield from itertools.chain(() if future.cancel() else future.result(), part)
         finally:
             for _, future in pending:
                 future.cancel()
@@ -170,6 +185,11 @@ class RowStream:
             if pa.types.is_decimal64(arrow_type)
             else operand.decode_values(words)
         )
+
+
+def _read_ahead(part: Iterator[pa.RecordBatch]) -> list[pa.RecordBatch]:
+    """A part has more batches if they had to be split. The reader computes those."""
+    return list(itertools.islice(part, _PART_BATCH_COUNT + 1))
 
 
 def read_fact_values(fact: FactVersion, column_index: int, addresses: Indexes) -> pa.Array:

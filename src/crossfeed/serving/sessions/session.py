@@ -114,14 +114,16 @@ class Session:
     def _read_message(self) -> tuple[bytes, MessageBody]:
         with self._idle_streams.track_reader(self._transaction, self._cancellation.user_name):
             while True:
-                self._client.deadline = self._transaction.snapshot_deadline
-                if self._transaction.has_running_stream:
-                    check_at = time.monotonic() + _IDLE_CHECK_INTERVAL
-                    self._client.deadline = min(self._client.deadline or math.inf, check_at)
+                deadline = self._transaction.snapshot_deadline
+                is_checked = deadline or self._transaction.has_running_stream
                 if fetch_deadline := self._executor.get_subscription_deadline():
-                    self._client.deadline = min(self._client.deadline or math.inf, fetch_deadline)
+                    deadline = min(deadline or math.inf, fetch_deadline)
+                check_at = min(deadline or math.inf, time.monotonic() + _IDLE_CHECK_INTERVAL)
+                self._client.deadline = check_at if is_checked else deadline
                 try:
-                    return self._client.read_message()
+                    received = self._client.read_message()
+                    self._client.deadline = deadline
+                    return received
                 except TimeoutError as error:
                     if error.errno:
                         raise

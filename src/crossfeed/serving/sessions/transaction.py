@@ -28,6 +28,7 @@ from crossfeed.serving.errors import (
     translate_transient_errors,
 )
 from crossfeed.serving.execution.database import list_snapshot_ids
+from crossfeed.serving.node_state import NodeField
 from crossfeed.serving.sessions import status
 from crossfeed.serving.sessions.filter_checks import check_filters_apply
 from crossfeed.serving.sql.access import (
@@ -97,11 +98,17 @@ class ReadTransaction:
             )
 
     def expire_snapshot(self) -> None:
-        """Release the snapshot if it is older than `transaction_timeout_seconds`."""
-        if self.snapshot_deadline is not None and time.monotonic() >= self.snapshot_deadline:
-            timeout = self._context.config.transaction_timeout_seconds
+        """Release the snapshot if it is older than `transaction_timeout_seconds`, or than memory allows."""
+        if self.snapshot_deadline is None:
+            return
+        timeout = self._context.config.transaction_timeout_seconds
+        if time.monotonic() >= self.snapshot_deadline:
             message = f"the transaction has been open for more than {timeout:g} seconds"
             self.release_snapshot(SqlError(SqlState.TRANSACTION_TIMEOUT, message, "end it with ROLLBACK"))
+        elif self.snapshot_deadline - timeout < self._database.node_state.values[NodeField.MIN_SNAPSHOT_TIME]:
+            message = "the transaction has lost its version: old versions exceed the node's free memory"
+            hint = "start a new transaction, or raise gateway.memory_limit"
+            self.release_snapshot(SqlError(SqlState.SERIALIZATION_FAILURE, message, hint))
 
     def end_transaction(self) -> None:
         self.release_snapshot(None)

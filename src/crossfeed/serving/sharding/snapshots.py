@@ -2,8 +2,8 @@
 
 import threading
 import time
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass, field
 
 from crossfeed.model.status import SnapshotId
 from crossfeed.serving.store.stored_table import TableVersion
@@ -24,6 +24,7 @@ class SnapshotMissingError(Exception):
 class _Snapshot:
     version: TableVersion
     expires_at: float
+    served_at: float = field(default_factory=time.monotonic)  # When it was last the latest, or served.
 
 
 class SnapshotPool:
@@ -46,6 +47,7 @@ class SnapshotPool:
                 if latest[0] not in self._snapshots:
                     self._snapshots[latest[0]] = _Snapshot(latest[1], time.monotonic())
                     self._share_versions({latest[0]: latest[1]})
+                self._snapshots[latest[0]].served_at = time.monotonic()
                 self.renew_leases([latest[0]], _INITIAL_LEASE_DURATION)
 
     def renew_leases(
@@ -54,13 +56,26 @@ class SnapshotPool:
         for snapshot in filter(None, map(self._snapshots.get, snapshot_ids)):
             snapshot.expires_at = max(snapshot.expires_at, time.monotonic() + duration)
 
-    def release_expired(self, now: float) -> None:
-        """Release the versions whose lease ends before `now`. That of each view's latest is renewed first."""
+    def renew_served(self, snapshot_ids: Collection[SnapshotId]) -> None:
+        """Keep the versions with which gateways begin transactions, however short memory is."""
+        self.renew_leases(snapshot_ids)
+        for snapshot in filter(None, map(self._snapshots.get, snapshot_ids)):
+            snapshot.served_at = time.monotonic()
+
+    def release_expired(self, now: float, min_snapshot_time: float = 0) -> None:
+        """Release the versions whose lease ends before `now`. That of each view's latest is renewed first.
+
+        Those that were last served before `min_snapshot_time` hold too much memory. They go despite their
+        leases, unless they are so recent that gateways may still begin transactions with them.
+        """
+        min_snapshot_time = min(min_snapshot_time, now - _RENEWED_LEASE_DURATION)
         for view_name in self._database.get_latest_views():
             self.hold_latest_version(view_name)
         with self._lock:
             if expired := dict.fromkeys(
-                key for key, item in self._snapshots.items() if item.expires_at < now
+                key
+                for key, item in self._snapshots.items()
+                if item.expires_at < now or item.served_at < min_snapshot_time
             ):
                 self._snapshots = {key: item for key, item in self._snapshots.items() if key not in expired}
                 self._share_versions(expired)

@@ -38,6 +38,11 @@ def _attach_address(array: pa.Array) -> tuple[pa.Array, int]:
     return array, array.buffers()[-1].address
 
 
+def _get_rank(buffer: "Buffer") -> tuple[int, int]:
+    """The greatest is evicted first."""
+    return -buffer.use_count, buffer.size
+
+
 class BufferPool:
     """Keeps the most often used `max_bytes` of all tables' unpinned buffers in memory. Thread-safe.
 
@@ -66,7 +71,7 @@ class BufferPool:
     def add_resident(self, buffer: "Buffer", array: pa.Array) -> tuple[pa.Array, int]:
         with self._lock:
             if buffer.resident is None:
-                buffer.resident = _attach_address(array)
+                buffer.resident, buffer.used_at = _attach_address(array), time.monotonic()
                 if not buffer.is_pinned:
                     self._resident.add(buffer)
                     self._resident_bytes += buffer.size
@@ -86,8 +91,18 @@ class BufferPool:
                 self._decayed_at = time.monotonic()
                 for buffer in buffers:
                     buffer.use_count >>= half_life_count
-            buffers.sort(key=lambda buffer: (-buffer.use_count, buffer.size))
+            buffers.sort(key=_get_rank)
             while buffers and not self.has_space(0):
+                self.evict_buffer(buffers.pop())
+
+    def evict_unused_buffers(self, byte_count: float, max_use_time: float) -> None:
+        """Evict up to `byte_count` that no reader has used since `max_use_time`. Raises LocalDiskError."""
+        with self.write_lock:
+            with self._lock:
+                buffers = [buffer for buffer in self._resident if buffer.used_at < max_use_time]
+            buffers.sort(key=_get_rank)
+            while buffers and byte_count > 0:
+                byte_count -= buffers[-1].size
                 self.evict_buffer(buffers.pop())
 
     def evict_buffer(self, buffer: "Buffer") -> None:
@@ -135,7 +150,7 @@ class Buffer(UsageCounter):
 
     def __init__(self, group: BufferGroup, contents: pa.Array | BufferFile) -> None:
         self.resident: tuple[pa.Array, int] | None = None
-        self.use_count = 0
+        self.use_count, self.used_at = 0, 0.0
         self.is_pinned = False
         self.group = group
         self._file = contents if isinstance(contents, BufferFile) else None
@@ -160,6 +175,7 @@ class Buffer(UsageCounter):
 
     def add_usage(self, usage: int) -> None:
         self.use_count += usage
+        self.used_at = time.monotonic()
 
     def __del__(self) -> None:
         if self.resident and not self.is_pinned:

@@ -165,7 +165,6 @@ class ResultRegistry(SharedObject):
         self._logged_columns: frozenset[InputColumn] | None = None
         self._first_logged_sequence = self._used_sequence = self._latest_sequence = 0
         self.pinned_versions: dict[int, TableVersion] = {}
-        self._max_bytes = int(_BUDGET_SHARE * pool.max_bytes)
         self.max_result_bytes = min(int(_MAX_RESULT_SHARE * self._max_bytes), _MAX_RESULT_BYTES)
         self._versions: weakref.WeakValueDictionary[int, TableVersion] = weakref.WeakValueDictionary()
         self._entries: dict[Hashable, _Entry] = {}
@@ -179,6 +178,11 @@ class ResultRegistry(SharedObject):
 
     def __getstate__(self) -> dict[str, Any]:
         return {name: vars(self)[name] for name in ("pinned_versions", "max_result_bytes", "change_log")}
+
+    @property
+    def _max_bytes(self) -> int:
+        """The pool's limit falls while the node's memory is short."""
+        return int(_BUDGET_SHARE * self._buffers.pool.max_bytes)
 
     @cached_property
     def repeated_scans(self) -> SizedCache[Any]:

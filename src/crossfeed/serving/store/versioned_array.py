@@ -4,6 +4,8 @@ A version's array is never changed. Once nothing refers to it, its memory become
 replaying the changes since. So a version costs time in proportion to its changes, and not to the array.
 """
 
+import threading
+import time
 import weakref
 from collections import deque
 from typing import NamedTuple
@@ -24,6 +26,17 @@ class _Lease(MemoryRange):
     def __init__(self, memory: np.ndarray) -> None:
         super().__init__(memory.ctypes.data, memory.nbytes)
         self._memory = memory
+        self.size = memory.nbytes
+
+
+_replacement_times: weakref.WeakKeyDictionary[_Lease, float] = weakref.WeakKeyDictionary()
+_replacement_lock = threading.Lock()
+
+
+def list_replaced_arrays() -> list[tuple[float, int]]:
+    """Return when each array that only old versions hold was replaced, and its size. The oldest is first."""
+    with _replacement_lock:
+        return [(replaced_at, lease.size) for lease, replaced_at in _replacement_times.items()]
 
 
 class _Copy(NamedTuple):
@@ -46,6 +59,9 @@ class VersionedArray:
         old = self.current
         if len(old) == length and np.array_equal(old[indexes], values):
             return old
+        if self._copies and (old_lease := self._copies[-1].lease()):
+            with _replacement_lock:
+                _replacement_times[old_lease] = time.monotonic()
         is_similar = (len(old), old.dtype) == (length, values.dtype)
         if not is_similar or len(indexes) * _COPIED_ELEMENTS_PER_CHANGE > length:
             self._copies.clear()
