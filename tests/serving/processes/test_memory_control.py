@@ -12,6 +12,7 @@ from crossfeed.serving.processes.memory_control import MemoryControl
 from crossfeed.serving.sharding.snapshots import SnapshotMissingError, SnapshotPool
 from crossfeed.serving.sql.sized_cache import SizedCache, shrink_caches
 from crossfeed.serving.store.buffers import Buffer, BufferGroup, BufferPool
+from crossfeed.serving.store.fact_table import FactTable
 from crossfeed.serving.store.versioned_array import VersionedArray
 from tests.serving.gateway import FREIGHT_SQL, Gateway, fetch_count, load_view
 
@@ -31,8 +32,9 @@ def pool(tmp_path):
 
 
 @pytest.fixture
-def control(state, pool):
+def control(state, pool, monkeypatch):
     """95 MiB are usable."""
+    monkeypatch.setattr("crossfeed.serving.processes.memory_control._MIN_ROW_BYTES", 0)
     return MemoryControl(state, 100 * MIB, pool)
 
 
@@ -124,3 +126,11 @@ def test_large_cache_keeps_its_recent_half():
     shrink_caches()
     assert [index for index in range(40) if index in large] == list(range(20, 40))
     assert all(index in small for index in range(40))
+
+
+@pytest.mark.parametrize(
+    ("column_count", "row_mib", "expected"), [(100, 512, 1), (100, 4096, 4), (9, 4096, 12)]
+)
+def test_threads_of_a_load_follow_the_memory_and_the_width(tmp_path, column_count, row_mib, expected):
+    table = FactTable(BufferGroup(BufferPool(tmp_path, row_mib * MIB)), [pa.int64()] * column_count, 1)
+    assert table.limit_load_threads(12) == expected

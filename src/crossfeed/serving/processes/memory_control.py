@@ -24,8 +24,8 @@ READER_NAME, FORK_SERVER_NAME = "crossfeed-query", "crossfeed-forks"
 _INTERVAL, _HELPER_INTERVAL = 0.25, 5.0
 _RELEASE_CHECK_COUNT = 12
 """After so many checks, readers have released an evicted array, and the measurements show it."""
-_MIN_ROW_SHARE = 0.25
-"""Of the limit. If the other parts leave less, reading rows again for each query would not meet it either."""
+_MIN_ROW_SHARE, _MIN_ROW_BYTES = 0.25, 512 << 20
+"""Rows that are in use keep the greater of these. With less, reading them again costs too much."""
 _QUERY_SHARE = 0.125
 """Of the limit. Rows that no query has read for `_UNUSED_SECONDS` are evicted to keep this available."""
 _UNUSED_SECONDS = 60.0
@@ -65,14 +65,12 @@ class MemoryControl:
         if (unused_bytes := budget.unused_bytes) < 0:
             resident_bytes = max(self._resident_sizes)
             self._expire_versions(-unused_bytes)
-        row_bytes = max(resident_bytes + unused_bytes, _MIN_ROW_SHARE * budget.limit_bytes)
+        row_bytes = max(resident_bytes + unused_bytes, _MIN_ROW_SHARE * budget.limit_bytes, _MIN_ROW_BYTES)
         pool.max_bytes = int(min(row_bytes, self._max_row_bytes))
         pool.evict_buffers()
         self._check_count += 1
-        if (
-            self._check_count >= _RELEASE_CHECK_COUNT
-            and self._state.readers[:, ReaderField.RESERVED_BYTES].any()
-        ):
+        is_needed = unused_bytes < 0 or self._state.readers[:, ReaderField.RESERVED_BYTES].any()
+        if is_needed and self._check_count >= _RELEASE_CHECK_COUNT:
             self._check_count = 0
             missing_bytes = _QUERY_SHARE * budget.limit_bytes - budget.available_bytes
             pool.evict_unused_buffers(missing_bytes, time.monotonic() - _UNUSED_SECONDS)

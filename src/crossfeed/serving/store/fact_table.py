@@ -49,6 +49,7 @@ from crossfeed.serving.store.segments import (
 from crossfeed.serving.store.sharing import SharedObject, UsageCounter
 from crossfeed.serving.store.words import Words, encode_words
 
+_SEGMENTS_PER_LOAD_THREAD = 4
 _MAX_SEGMENT_COUNT = 2**32 // MAX_SEGMENT_ROW_COUNT
 _MAX_DICTIONARY_LENGTH = 2**17
 _MAX_DICTIONARY_BYTES = 8 << 20
@@ -181,6 +182,12 @@ class FactTable:
         self.key_index = None
         self._reserve_index(0)
 
+    def limit_load_threads(self, thread_count: int) -> int:
+        """Each thread holds several decoded segments. All together get half as much memory as the rows."""
+        segment_bytes = min(8 * self._key_indexes.stop * MAX_SEGMENT_ROW_COUNT, 2 * MAX_SEGMENT_BYTES)
+        affordable_count = self._buffers.pool.max_bytes // (2 * _SEGMENTS_PER_LOAD_THREAD * segment_bytes)
+        return min(thread_count, max(affordable_count, 1))
+
     def insert_rows(
         self, tables: Iterable[pa.Table], get_columns: Callable[[pa.Table], list[pa.Array]], row_count: int
     ) -> None:
@@ -196,7 +203,9 @@ class FactTable:
         self._reserve_index(row_count)
         if self.changes and self.changes.row_count + row_count >= _MIN_BULK_ROW_COUNT:
             self.changes = None  # They keep replaced segments in memory until the next version is frozen.
-        for parts in map_in_threads(build_rows, tables, choose_thread_count(row_count)):
+        for parts in map_in_threads(
+            build_rows, tables, self.limit_load_threads(choose_thread_count(row_count))
+        ):
             for built in parts:
                 addresses = self._add_segment(built)
                 if self.changes:

@@ -177,7 +177,8 @@ def coalesce_tables(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
     for table in filter(len, tables):
         row_size = table.get_total_buffer_size() // len(table)
         while table:
-            pending.append(table.slice(0, MAX_SEGMENT_ROW_COUNT - row_count))
+            fitting_count = (2 * MAX_SEGMENT_BYTES - byte_count) // max(row_size, 1) + 1
+            pending.append(table.slice(0, min(MAX_SEGMENT_ROW_COUNT - row_count, fitting_count)))
             table = table.slice(len(pending[-1]))
             row_count, byte_count = row_count + len(pending[-1]), byte_count + len(pending[-1]) * row_size
             if row_count == MAX_SEGMENT_ROW_COUNT or byte_count >= 2 * MAX_SEGMENT_BYTES:

@@ -95,6 +95,7 @@ class TableReplica:
         thread_count = choose_thread_count(
             int(sum(abs(_estimate_added_rows(item, fact_range)) for item in fact_pieces))
         )
+        thread_count = self.table.fact.limit_load_threads(thread_count)
         # A batch has a segment for each thread. About five batches are in memory.
         max_bytes = max(
             min(thread_count * _MAX_BATCH_BYTES, self.table.buffers.pool.max_bytes // 20), _MAX_BATCH_BYTES
@@ -132,7 +133,7 @@ class TableReplica:
         held = self._ranges[name := self.record.stored_view.fact.name]
         pieces = [piece for layer in layers for piece in layer if piece.relation == name]
         row_count = max(math.ceil(sum(_estimate_added_rows(piece, held) for piece in pieces)), 0)
-        fold_count = max(choose_thread_count(row_count) // 2, 1)
+        fold_count = max(self.table.fact.limit_load_threads(choose_thread_count(row_count)) // 2, 1)
         ranges = list(filter(held.overlaps, list_stored_ranges(pieces))) if fold_count > 1 else [held]
         self.table.load_fact_rows(read_tables(), row_count)
 
