@@ -53,12 +53,14 @@ def check_cancellation() -> None:
 class Cancellation:
     """Stops a session's current statement, on request or at its deadline. Thread-safe.
 
-    `admitted_at` is when the statement got the slot that it holds, or infinity.
+    `admitted_at` is when the statement got the slot that it holds, or infinity. `thread_id` is the kernel's
+    id of the thread that holds it.
     """
 
     def __init__(self, user_name: str = "") -> None:
         self.user_name = user_name
         self.admitted_at = math.inf
+        self.thread_id = 0
         self.is_queued = False
         self._lock = threading.Lock()
         self._error: SqlError | None = None
@@ -263,7 +265,7 @@ class AdmissionQueue:
         )
         slot = Slot(self, request, cancellation, is_continuation, self._cpu_meter)
         try:
-            cancellation.admitted_at = request.granted_at
+            cancellation.admitted_at, cancellation.thread_id = request.granted_at, threading.get_native_id()
             with self._time_slices.hold_slice(), self._cpu_meter, self._track_slot(slot, max_wait_seconds):
                 yield
         finally:

@@ -3,10 +3,12 @@
 import asyncio
 import itertools
 import math
+import mmap
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.errors import build_sql_error
@@ -16,7 +18,7 @@ from crossfeed.serving.node_state import NodeField, ReaderField
 from crossfeed.serving.store.instance import measure_memory
 
 _MIN_GROWTH_BYTES = 2**29
-_TOLERANCE_BYTES = 2**26
+_TOLERANCE_BYTES, _MIN_STEP_BYTES = 2**26, 2**22
 _IDLE_POLLS_PER_MEASUREMENT = 10
 _BLOCKS_BEFORE_CANCELLATION = 4
 
@@ -27,6 +29,7 @@ class _MemoryUsage:
 
     initial_bytes: float
     initial_own_bytes: float
+    initial_touched_bytes: int
 
 
 class MemoryGrowthLimit:
@@ -34,8 +37,8 @@ class MemoryGrowthLimit:
 
     The size alone would also fail every query of a node whose key indexes have outgrown the limit, so the
     readers must have grown too. Memory is not measured by query. So large allocations fail first, which
-    ends a query that makes them. Then the last query that started before the growth is canceled, and the
-    others only if the growth continues.
+    ends a query that makes them. Then the query whose thread has touched the most new pages is canceled,
+    or without such a one the last that started before the growth. Others follow only if the growth continues.
     """
 
     def __init__(self, database: QueryDatabase) -> None:
@@ -52,7 +55,10 @@ class MemoryGrowthLimit:
         keys = {(item, item.admitted_at) for item in cancellations if item.admitted_at < math.inf}
         if self._candidates - keys:  # The growth was probably that of the query that has ended.
             self._usages.clear()
-        self._usages = {key: self._usages.get(key) or _MemoryUsage(used_bytes, own_bytes) for key in keys}
+        self._usages = {
+            key: self._usages.get(key) or _MemoryUsage(used_bytes, own_bytes, _measure_touched_bytes(key[0]))
+            for key in keys
+        }
         state.own[ReaderField.GROWTH_BYTES] = max(
             [0, *(own_bytes - usage.initial_own_bytes for usage in self._usages.values())]
         )
@@ -64,27 +70,47 @@ class MemoryGrowthLimit:
             for key, usage in self._usages.items()
             if is_exceeded and used_bytes - usage.initial_bytes > _MIN_GROWTH_BYTES
         }
-        is_growing, self._last_own_bytes = own_bytes > self._last_own_bytes, own_bytes
         if not self._candidates:
-            self._bytes_at_cancellation, self._block_count = None, 0
+            self._bytes_at_cancellation, self._block_count, self._last_own_bytes = None, 0, 0
             return
         if allocation_limit:
-            if is_growing:
-                allocation_limit.block_large_allocations()
-            self._block_count += 1
+            if own_bytes < self._last_own_bytes + _MIN_STEP_BYTES:
+                return
+            allocation_limit.block_large_allocations()
+            self._block_count, self._last_own_bytes = self._block_count + 1, own_bytes
             if self._block_count <= _BLOCKS_BEFORE_CANCELLATION:
                 return
         if self._bytes_at_cancellation is None:
             self._bytes_at_cancellation = used_bytes
-            _cancel_query(self._find_last_query_before_growth())
+            _cancel_query(
+                next(iter(self.list_growing_queries()), None) or self._find_last_query_before_growth()
+            )
         elif used_bytes - self._bytes_at_cancellation > _MIN_GROWTH_BYTES // 2:
-            for cancellation, _ in self._candidates:
+            for cancellation in self.list_growing_queries() or [key[0] for key in self._candidates]:
                 _cancel_query(cancellation)
+
+    def list_growing_queries(self) -> list[Cancellation]:
+        """Return those whose threads have touched many new pages, the most first."""
+        sizes = {
+            query: _measure_touched_bytes(query) - usage.initial_touched_bytes
+            for (query, _), usage in self._usages.items()
+        }
+        return [
+            query for query in sorted(sizes, key=lambda item: -sizes[item]) if sizes[query] > _TOLERANCE_BYTES
+        ]
 
     def _find_last_query_before_growth(self) -> Cancellation:
         max_bytes = min(usage.initial_bytes for usage in self._usages.values()) + _TOLERANCE_BYTES
         keys = [key for key, usage in self._usages.items() if usage.initial_bytes <= max_bytes]
         return max(keys, key=lambda key: key[1])[0]
+
+
+def _measure_touched_bytes(query: Cancellation) -> int:
+    """Return the minor page faults of its thread, in bytes. That thread shares all of the work."""
+    with suppress(OSError):
+        fields = Path(f"/proc/self/task/{query.thread_id}/stat").read_text().rpartition(")")[2].split()
+        return int(fields[7]) * mmap.PAGESIZE
+    return 0
 
 
 def _cancel_query(cancellation: Cancellation) -> None:
@@ -126,6 +152,6 @@ async def watch_queries(
             )
             is_exceeded = unspillable_bytes > database.query_limits.unspillable_bytes
             if is_exceeded and state.has_maximum(ReaderField.UNSPILLABLE_BYTES):
-                oldest.cancel_statement(
+                next(iter(growth_limit.list_growing_queries()), oldest).cancel_statement(
                     build_sql_error("out of memory", "the query's state cannot be spilled to disk")
                 )

@@ -97,6 +97,12 @@ class CallOwner(NamedTuple):
     arguments: tuple[Any, ...]
 
 
+class CancelCall(NamedTuple):
+    """Cancels the future that the call has returned, unless it has started. A `CallResult` follows."""
+
+    call_id: int
+
+
 class OpenSession(NamedTuple):
     """A request, which fails if there are too many sessions."""
 

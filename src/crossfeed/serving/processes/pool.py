@@ -62,6 +62,7 @@ class ReaderProcess:
         self.has_started = asyncio.Event()
         self.has_ended = self.was_killed = False
         self.problem: str | None = None
+        self.pending_calls: dict[int | None, Future[Any]] = {}
         self.paused: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
         self._cpu_seconds, self._idle_check_count = 0.0, 0
         connection, channel_end = socket.socketpair()
@@ -299,6 +300,9 @@ class ReaderPool:
                 self._executor.submit(
                     self._call_function, reader, self.publisher.get_original(message.key), message
                 )
+            case messages.CancelCall(call_id):
+                if future := reader.pending_calls.get(call_id):
+                    future.cancel()
             case _:
                 return self.handle_message(reader, message)
         return None
@@ -308,10 +312,18 @@ class ReaderPool:
             if call.call_id is not None:
                 reader.channel.notify(messages.CallResult(call.call_id, result))
 
+        def finish_call(future: Future[Any]) -> None:
+            reader.pending_calls.pop(call.call_id, None)
+            if future.cancelled():
+                send_result(Failure.from_error(TransientError("the call was canceled")))
+            else:
+                send_value(future.result)
+
         def send_value(get_value: Callable[[], Any]) -> None:
             try:
                 if isinstance(value := get_value(), Future):
-                    value.add_done_callback(lambda future: send_value(future.result))
+                    reader.pending_calls[call.call_id] = value
+                    value.add_done_callback(finish_call)
                 else:
                     self.publisher.send_value(reader.subscription, value, send_result)
             except Exception as error:

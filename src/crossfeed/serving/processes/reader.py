@@ -1,6 +1,7 @@
 """A reader process: it runs clients' sessions or gateways' fragments on replicas of the writer's versions."""
 
 import asyncio
+import concurrent.futures
 import gc
 import itertools
 import os
@@ -15,14 +16,17 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import duckdb
+
 from crossfeed.cluster.transport.messages import FragmentDone, FragmentRows, ReadHead
 from crossfeed.cluster.transport.network import Network
 from crossfeed.columnar.allocators import release_free_memory
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.serving.administration.messages import CollectActivity, SignalSession
-from crossfeed.serving.admission import end_time_slice
+from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, check_cancellation, end_time_slice
 from crossfeed.serving.allocation_limit import AllocationLimit
 from crossfeed.serving.context import ReaderContext
+from crossfeed.serving.errors import SqlError
 from crossfeed.serving.execution.database import QueryDatabase
 from crossfeed.serving.memory_budget import MemoryBudget
 from crossfeed.serving.node_state import NodeField, NodeState, ReaderField
@@ -64,7 +68,11 @@ async def _release_memory(budget: MemoryBudget) -> None:
             shrink_caches()
         gc.collect()
         release_free_memory()
+        # Otherwise DuckDB's allocator returns freed pages only when it next allocates. The setting is for the
+        # whole process, and closing any database resets it.
+        database.execute("SET allocator_background_threads = true")
 
+    database = duckdb.connect(config={"threads": 1, "async_threads": 0, "allocator_background_threads": True})
     for number in itertools.count(1):
         await asyncio.sleep(_RELEASE_INTERVAL)
         if (is_short := budget.unused_bytes < 0) or number % _CHECKS_PER_RELEASE == 0:
@@ -218,6 +226,12 @@ class _Reader:
         self._calls[call_id := next(self._call_ids)] = result = Future[Any]()
         self._channel.notify(messages.CallOwner(call_id, key, function, arguments))
         end_time_slice()
+        try:
+            while not concurrent.futures.wait([result], POLL_INTERVAL_SECONDS).done:
+                check_cancellation()
+        except SqlError:
+            self._channel.notify(messages.CancelCall(call_id))
+            raise
         return result.result()
 
     def _notify_writer(self, key: int, function: Callable[..., Any], arguments: tuple[Any, ...]) -> None:

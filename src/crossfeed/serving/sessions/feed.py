@@ -207,7 +207,8 @@ class ChangeFeed:
         """This gateway holds the loaded rows, also if it otherwise uses query nodes."""
         if version == _get_version(new):
             return
-        tables = self._call_history(SubscriptionHistory.load_versions, new.status, version)
+        with self._cancellation.allow_interrupt(lambda: None):
+            tables = self._call_history(SubscriptionHistory.load_versions, new.status, version)
         (context := copy.copy(self._context)).query_nodes = None
         reader = SnapshotReader(context, self._login, self._settings, self._cancellation, lambda _: None)
         with closing(reader):

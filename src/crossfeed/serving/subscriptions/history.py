@@ -4,9 +4,11 @@ No process keeps old versions in memory for this. A resumption loads its version
 temporary table, and applies the later layers to it. So it works on any gateway, and after any restart.
 """
 
+import itertools
 import tempfile
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -18,7 +20,7 @@ from crossfeed.model.status import ViewStatus
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.checkpoints import StoreCheckpoint
-from crossfeed.serving.store.sharing import SharedObject
+from crossfeed.serving.store.sharing import SharedObject, mark_short_call
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.table_replica import TableReplica
 from crossfeed.storage.layers import PieceKind
@@ -37,6 +39,9 @@ RENEWAL_INTERVAL = 10.0
 MAX_RESUMED_ROW_COUNT = 100_000_000
 _WRITE_THREAD_COUNT = 4
 
+_VersionPair = tuple[TableVersion, TableVersion]
+_Load = Future[_VersionPair]
+
 
 class SubscriptionHistory(SharedObject):
     """Readers call its methods with `wait_for_owner`."""
@@ -49,6 +54,7 @@ class SubscriptionHistory(SharedObject):
         self._load_executor = ThreadPoolExecutor(1, "subscription-load")
         self._lock = threading.Lock()
         self._writes: dict[tuple[int, int], tuple[float, Future[None]]] = {}
+        self._load_requests: dict[tuple[int, int], list[tuple[ViewStatus, _Load]]] = {}
 
     def __getstate__(self) -> dict[str, Any]:
         return {}
@@ -77,9 +83,35 @@ class SubscriptionHistory(SharedObject):
         """Fail unless `user_name` has been sent `version`, and only with the row filter of `digest`."""
         return self._write_executor.submit(self._check_version, status, version, user_name, digest)
 
-    def load_versions(self, status: ViewStatus, version: int) -> Future[tuple[TableVersion, TableVersion]]:
-        """Return the rows of `version`, and those of the later `status`, as versions of one table."""
-        return self._load_executor.submit(self._load_versions, status, version)
+    @mark_short_call
+    def load_versions(self, status: ViewStatus, version: int) -> _Load:
+        """Return the rows of `version`, and those of the later `status`, as versions of one table.
+
+        The requests for one version that wait at the same time share a load. A canceled one causes none.
+        """
+        assert status.snapshot_id
+        with self._lock:
+            if not (
+                requests := self._load_requests.setdefault(key := (status.snapshot_id.build, version), [])
+            ):
+                self._load_executor.submit(self._run_load, key)
+            requests.append((status, load := _Load()))
+        return load
+
+    def _run_load(self, key: tuple[int, int]) -> None:
+        with self._lock:
+            requests = [
+                item for item in self._load_requests.pop(key) if item[1].set_running_or_notify_cancel()
+            ]
+        requests.sort(key=lambda item: get_manifest(item[0]).sequence)
+        results = self._load_versions([status for status, _ in requests], key[1])
+        try:
+            for (_, load), tables in zip(requests, results, strict=False):
+                load.set_result(tables)
+        except Exception as error:
+            for _, load in requests:
+                if not load.done():
+                    load.set_exception(error)
 
     def _check_version(self, status: ViewStatus, version: int, user_name: str, digest: str) -> None:
         assert status.snapshot_id
@@ -97,7 +129,9 @@ class SubscriptionHistory(SharedObject):
             raise _build_expiry_error(status, version)
         return manifest
 
-    def _load_versions(self, status: ViewStatus, version: int) -> tuple[TableVersion, TableVersion]:
+    def _load_versions(self, statuses: list[ViewStatus], version: int) -> Iterator[_VersionPair]:
+        """Yield the result for each of the ascending `statuses`."""
+        status = statuses[0]
         assert status.snapshot_id
         objects, manifest = self._storage.objects, self._find_manifest(status, version)
         if (
@@ -119,8 +153,10 @@ class SubscriptionHistory(SharedObject):
                 old_record = replace(record, manifest=manifest)
                 replica = TableReplica(self._pool, objects, old_record, ALL_PARTITIONS, checkpoint)
             old = replica.freeze_version()
-            replica.advance_to(replace(record, manifest=get_manifest(status)))
-            return old, replica.freeze_version()
+            for target, equal_statuses in itertools.groupby(statuses, get_manifest):
+                replica.advance_to(replace(record, manifest=target))
+                tables = old, replica.freeze_version()
+                yield from (tables for _ in equal_statuses)
         except ObjectNotFoundError:
             raise _build_expiry_error(status, version) from None
 
