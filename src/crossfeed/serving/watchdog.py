@@ -10,6 +10,8 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+import duckdb
+
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.errors import build_sql_error
 from crossfeed.serving.execution.database import QueryDatabase
@@ -19,6 +21,7 @@ from crossfeed.serving.store.instance import measure_memory
 
 _MIN_GROWTH_BYTES = 2**29
 _TOLERANCE_BYTES, _MIN_STEP_BYTES = 2**26, 2**22
+_MIN_DUCKDB_BYTES = 2**28
 _IDLE_POLLS_PER_MEASUREMENT = 10
 _BLOCKS_BEFORE_CANCELLATION = 4
 
@@ -118,6 +121,31 @@ def _cancel_query(cancellation: Cancellation) -> None:
     cancellation.cancel_statement(build_sql_error("out of memory", cause))
 
 
+class _DuckDbLimit:
+    """Gives DuckDB's buffer pool what the budget has left.
+
+    `operator_memory_limit` bounds only the blocks that a query has pinned. DuckDB writes the others to disk
+    only once its own `memory_limit` is reached.
+    """
+
+    def __init__(self, database: QueryDatabase, cursor: duckdb.DuckDBPyConnection) -> None:
+        self._database = database
+        self._cursor = cursor
+        self._limit_bytes = database.query_limits.total_bytes
+
+    def update_limit(self, used_bytes: float, unspillable_bytes: float) -> None:
+        """The limit stays above `used_bytes`, so setting it evicts nothing. Other readers may grow too."""
+        database, limits = self._database, self._database.query_limits
+        reserved_bytes = database.node_state.own[ReaderField.RESERVED_BYTES]
+        min_bytes = unspillable_bytes + max(reserved_bytes, limits.memory_bytes, _MIN_DUCKDB_BYTES)
+        free_bytes = max(database.memory_budget.unused_bytes, 0) / 2
+        limit_bytes = int(min(max(used_bytes + free_bytes, min_bytes), limits.total_bytes))
+        if abs(limit_bytes - self._limit_bytes) > _TOLERANCE_BYTES:
+            with suppress(duckdb.OutOfMemoryException):  # A query has pinned more meanwhile.
+                self._cursor.execute(f"SET memory_limit = '{limit_bytes}B'")
+                self._limit_bytes = limit_bytes
+
+
 async def watch_queries(
     database: QueryDatabase, list_cancellations: Callable[[], Sequence[Cancellation]]
 ) -> None:
@@ -126,6 +154,7 @@ async def watch_queries(
     # The writer counts the pages that this process shares with the fork server.
     shared_bytes = max(measure_private_memory() - measure_proportional_memory(), 0)
     with database.open_cursor() as cursor:
+        duckdb_limit = _DuckDbLimit(database, cursor)
         for number in itertools.count():
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             database.resume_backends()
@@ -145,11 +174,15 @@ async def watch_queries(
                 continue
             reader_bytes = state.readers[:, ReaderField.PRIVATE_BYTES].sum()
             growth_limit.check_queries(cancellations, reader_bytes)
-            # DuckDB does not enforce this limit itself. Asking it takes milliseconds of the event loop.
-            is_near_limit = reader_bytes > database.query_limits.unspillable_bytes // 2
-            unspillable_bytes = state.compute_total(
-                ReaderField.UNSPILLABLE_BYTES, is_near_limit and measure_memory(cursor, "ALLOCATOR")
+            # Asking DuckDB takes milliseconds of the event loop.
+            is_near_limit = (
+                reader_bytes > database.query_limits.unspillable_bytes // 2
+                or database.memory_budget.unused_bytes < database.query_limits.unspillable_bytes
             )
+            own_unspillable_bytes = is_near_limit and measure_memory(cursor, "ALLOCATOR")
+            duckdb_limit.update_limit(is_near_limit and measure_memory(cursor), own_unspillable_bytes)
+            # DuckDB does not enforce this limit itself.
+            unspillable_bytes = state.compute_total(ReaderField.UNSPILLABLE_BYTES, own_unspillable_bytes)
             is_exceeded = unspillable_bytes > database.query_limits.unspillable_bytes
             if is_exceeded and state.has_maximum(ReaderField.UNSPILLABLE_BYTES):
                 next(iter(growth_limit.list_growing_queries()), oldest).cancel_statement(

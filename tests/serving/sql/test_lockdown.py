@@ -43,7 +43,8 @@ def secured_gateway(tmp_path_factory):
         "COPY (SELECT 1) TO '{file}'",
         "ATTACH '{file}.duckdb'",
         "SET enable_external_access = true",
-        "SET memory_limit = '1TB'",
+        "SET threads = 99",
+        "SET allowed_configs = ['threads']",
         "FROM local_rows",
     ],
 )
@@ -80,6 +81,9 @@ def test_layer_2_snapshot_is_read_only(shared_gateway):
         ("COPY (DELETE FROM cache.storage.rows_0 RETURNING *) TO STDOUT", "25006"),
         ("COPY freight TO 'freight.csv'", "42501"),
         ("SET threads = 1", "42704"),
+        ("SET memory_limit = '1TB'", "42704"),
+        ("PRAGMA memory_limit = '1TB'", "25006"),
+        ("EXPLAIN ANALYZE SET memory_limit = '1TB'", "25006"),
     ],
 )
 def test_layer_3_only_queries_reach_duckdb(shared_gateway, connection, sql, sqlstate):

@@ -2,7 +2,8 @@
 
 Analysts' SQL runs inside gateways and query nodes, behind four layers:
 
-1. This module disables file access, extensions and Python replacement scans, and locks the settings.
+1. This module disables file access, extensions and Python replacement scans, and locks the settings,
+   apart from those that sessions and the memory budget change.
 2. `transaction` runs every query in a read-only transaction.
 3. `commands` handles transaction control and SET itself, and lets only queries reach DuckDB.
 4. `emitter` writes a query's SQL, or else `access` checks its tables and functions against allow-lists.
@@ -76,7 +77,8 @@ def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDB
     instance.execute(resources.files(__package__).joinpath("catalog.sql").read_text())
     instance.execute("""
         SET allowed_configs = [
-            'TimeZone', 'search_path', 'errors_as_json', 'operator_memory_limit', 'nested_loop_join_threshold'
+            'TimeZone', 'search_path', 'errors_as_json', 'nested_loop_join_threshold',
+            'operator_memory_limit', 'memory_limit'
         ];
         SET enable_external_access = false;
         SET lock_configuration = true;
