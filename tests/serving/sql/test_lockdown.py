@@ -83,7 +83,7 @@ def test_layer_2_snapshot_is_read_only(shared_gateway):
         ("SET threads = 1", "42704"),
         ("SET memory_limit = '1TB'", "42704"),
         ("PRAGMA memory_limit = '1TB'", "25006"),
-        ("EXPLAIN ANALYZE SET memory_limit = '1TB'", "25006"),
+        ("EXPLAIN ANALYZE SET memory_limit = '1TB'", "42601"),
     ],
 )
 def test_layer_3_only_queries_reach_duckdb(shared_gateway, connection, sql, sqlstate):
