@@ -16,13 +16,14 @@ which is NULL for an unknown label. It also replaced types in a generic tree of 
 | Rebuild every view that reads the enum | Not built. It is right, but recomputes the largest views, which only pass the column through |
 | The rewriter records the enums whose labels it uses, in `Plan.enum_dependencies` | Chosen. Both dialects get the rank from `format_enum_rank`, which fails for an unknown label |
 
-Types are now replaced in the typed stages. The same mistake was in three more places:
+Types are now replaced in the typed stages. The same mistake was in two more places:
 
 | Fault | Fix |
 |---|---|
 | An output in PostgreSQL's dialect had the name under which the analysis declared its enum, such as `json_2`, and so never matched its mirror's type | It has the source's type |
-| `enum_last(NULL::priority)` was folded into the plan | `enum_first`, `enum_last` and `enum_range` are refused in views |
 | `coalesce(priority, 'urgent')` is text until that label exists, and a `UNION` of two enums has an order while their labels are equal | Both are recorded as dependencies |
+
+A wrong guess: `enum_last(NULL::priority)` seemed to be folded into the plan. The test for that passed on release 0.4.0, which refuses it already.
 
 `plan_revision` still does not rise when a column gains a label. No worker reads a column's labels, and a plan whose expressions have them is replaced.
 

@@ -13,7 +13,8 @@
 | `main.age(x)` read the date once | The schema was counted as the receiver of a method call | It is refused, like `age(x)` |
 
 **The declared collation is not in the mirror.** A new `SourceType` there would count as a changed type, read each such table again at the upgrade, and end lookups by that column.
-The price is that `ALTER COLUMN ... COLLATE "C"` plans no view again, like `varchar` to `text`. MySQL's binary collations do fold all letters, so they stay a separate type.
+The price is that `ALTER COLUMN ... COLLATE "C"` plans no view again, like `varchar` to `text`. That stays open, with a strict expected failure, and no fix was tried: capture
+reports only changes of a mirror's types, and this one needs a type that changes without a reload. MySQL's binary collations do fold all letters, so they stay a separate type.
 
 PostgreSQL's dialect refused all case conversion, `substring` and regular expressions under `C`. With declared columns that would have broken ordinary queries. So `lower`, `upper` and `ILIKE` are
 translated, and a constant pattern without letter classes or flags is accepted. Such a pattern gets no slot in the shape cache, which would let another pattern skip that check.

@@ -121,6 +121,18 @@ def test_build_stops_once_a_column_has_another_meaning(schemas, change):
     assert [build.is_frozen for build in freeze_altered_builds(builds, schemas.source, True)] == [True, False]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a mirror records neither varchar nor collation C"
+)
+@pytest.mark.parametrize("new_type", ['varchar(9) COLLATE "C"', "text"])
+def test_build_is_replaced_once_its_text_compares_differently(schemas, new_type):
+    schemas.execute("ALTER TABLE us.orders ADD country char(3)")
+    builds = plan_builds(schemas, "SELECT lower(code) AS a, code = country AS b FROM erp.us.orders")
+    schemas.execute(f"ALTER TABLE us.orders ALTER code TYPE {new_type}")
+    [build] = freeze_altered_builds(builds, schemas.source, True)
+    assert build.is_frozen or build.is_outdated
+
+
 def test_builds_are_updated_while_another_table_is_locked(schemas):
     builds = plan_builds(schemas, "SELECT id FROM erp.eu.orders", "SELECT state FROM erp.us.orders")
     schemas.execute("ALTER TYPE us.state ADD VALUE 'lost'")

@@ -38,7 +38,6 @@ _CLOCK_TYPES = ("timestamptz", "timestamp", "date", "time")
 _INPUT_ORDER = "an aggregate, a window or a LIMIT that depends on the order of its input rows"
 _TIME_SERIES = [f"generate_series({name},{name},interval)" for name in ("timestamp", "timestamptz")]
 _AGES = [f"age({name},{name})" for name in ("timestamp", "timestamptz")]
-_LABEL_FUNCTIONS = ("enum_first", "enum_last", "enum_range")
 _DIFFERENCES = ("date_mi", "timestamp_mi", "timestamptz_mi")
 
 
@@ -96,8 +95,6 @@ class ViewEmitter(QueryEmitter):
         is_contextual = function.volatility is Volatility.STABLE and (
             not arguments or reads_session(function)
         )
-        # As a constant in the plan, such a result would miss a value that is added later.
-        is_contextual |= function.name in _LABEL_FUNCTIONS
         if is_contextual or function.volatility is Volatility.VOLATILE:
             raise_unsupported(f"the non-deterministic function {function.signature}")
         if function.name in _DIFFERENCES and any("now()" in item.sql for item in arguments):
