@@ -1,6 +1,7 @@
 """The life cycle and the limits of the gateway's PostgreSQL."""
 
 import contextlib
+import math
 import os
 import shutil
 import signal
@@ -256,6 +257,29 @@ def test_damaged_relation_cache_file_is_never_used(tmp_path):
             assert "relpages" in connection.execute("SELECT to_json(c) FROM pg_class c").fetchone()[0]
     finally:
         server.stop()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PostgreSQL's temporary files have no checksum")
+def test_damaged_temporary_file_changes_no_answer(shared_gateway, connection):
+    sql = "SELECT repeat('a', 100) || n FROM generate_series(1, 100000) n ORDER BY n DESC"
+    connection.execute(f"BEGIN; DECLARE c CURSOR FOR {sql}; FETCH c")
+    [path] = shared_gateway.database.cache_directory.glob("postgres/base/pgsql_tmp/*")
+    path.write_bytes(path.read_bytes().replace(b"a" * 100, b"c" + b"a" * 99))
+    with contextlib.suppress(psycopg.Error):
+        assert {text[0] for (text,) in connection.execute("FETCH ALL c")} == {"a"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="file sizes are checked at an interval")
+def test_catalog_that_is_truncated_between_checks_changes_no_answer(gateway, monkeypatch):
+    sql = "SELECT count(oprcode) FROM pg_operator"
+    with gateway.connect() as connection:
+        expected = connection.execute(sql).fetchone()
+        [server] = gateway.context.analyzers.list_servers()
+        monkeypatch.setattr(server, "_next_file_check_at", math.inf)
+        [path] = server.directory.glob("base/*/2617")
+        os.truncate(path, 8192)
+        with contextlib.suppress(psycopg.Error):
+            assert connection.execute(sql).fetchone() == expected
 
 
 def test_catalog_that_outgrows_the_shared_buffers_is_created_again(gateway, monkeypatch):

@@ -50,3 +50,17 @@ def test_input_without_from_is_recorded_and_cannot_be_shadowed(shop, sql):
 
         engineer.execute('CREATE OR REPLACE VIEW "all ""sales""" AS FROM sales')
         assert sorted(engineer.execute(sql.replace("sales", '"all ""sales"""')).fetchall()) == expected
+
+
+def test_transaction_and_cursor_keep_the_definition_of_their_first_use(shop):
+    definition = "CREATE OR REPLACE VIEW report AS SELECT count(*) FROM sales WHERE id <= {}"
+    with shop.connect("engineer") as engineer, shop.connect("analyst") as analyst:
+        engineer.execute(definition.format(3))
+        analyst.execute("BEGIN; DECLARE report_rows CURSOR FOR TABLE report")
+        engineer.execute(definition.format(7))
+        assert analyst.execute("FETCH ALL report_rows").fetchall() == [(3,)]
+        engineer.execute("DROP VIEW report")
+        assert analyst.execute("TABLE report").fetchall() == [(3,)]
+        engineer.execute(definition.format(7))
+        analyst.execute("COMMIT")
+        assert analyst.execute("TABLE report").fetchall() == [(7,)]

@@ -40,24 +40,28 @@ class SessionDefinitions:
         list_view_names: Callable[[Query], set[str]],
     ) -> None:
         self._list_view_names = list_view_names
+        self._pinned_views: SqlViews = {}
         self._context = context
         self._login = login
         self._settings = settings
         self._cancellation = cancellation
         self._confirm_version = confirm_version
 
-    def run_expanded(self, query: Query, handle_query: Callable[[Query], ResultT]) -> ResultT:
+    def run_expanded(
+        self, query: Query, handle_query: Callable[[Query], ResultT], reads_rows: bool = False
+    ) -> ResultT:
         """Call `handle_query` with the saved queries expanded, as they are stored now.
 
         Another gateway may have changed them, so this one asks before it uses one or reports a missing table.
-        That table may also be a materialized view of which it has not yet been told.
+        That table may also be a materialized view of which it has not yet been told. From a transaction's
+        first use that `reads_rows`, it keeps the saved queries of that moment.
         """
         views = self._context.database.get_latest_views()  # Waits for the updates that other readers have.
         definitions = self._context.definitions
-        names = definitions.saved_names
+        names = definitions.saved_names.union(map(str.lower, self._pinned_views))
         if names and mentions_saved_query(query.tokens, names):
             self._refresh_definitions()
-            return handle_query(self._expand_query(query))
+            return handle_query(self._expand_query(query, reads_rows))
         try:
             return handle_query(query)
         except SqlError as error:
@@ -68,7 +72,10 @@ class SessionDefinitions:
             has_same_views = self._context.database.get_latest_views().keys() == views.keys()
             if has_same_views and self._context.definitions is definitions:
                 raise
-        return handle_query(self._expand_query(query))
+        return handle_query(self._expand_query(query, reads_rows))
+
+    def end_transaction(self) -> None:
+        self._pinned_views = {}
 
     def execute_statement(
         self, command: DefineView | DropViews, describe_query: Callable[[Query], list[ResultColumn]]
@@ -95,11 +102,13 @@ class SessionDefinitions:
         if self._context.confirm_version or not self._context.definitions.file_names:
             self._ask_writer(RefreshDefinitions())
 
-    def _expand_query(self, query: Query) -> Query:
-        views, dialect = self._context.definitions.sql_views, self._settings.dialect
+    def _expand_query(self, query: Query, reads_rows: bool) -> Query:
+        views, dialect = {**self._context.definitions.sql_views, **self._pinned_views}, self._settings.dialect
         bodies: dict[str, list[Token]] = {}
         with limit_nesting():
             tokens = expand_saved_queries(query.tokens, views, self._login, dialect, bodies)
+        if bodies and reads_rows:
+            self._pinned_views = {name: view for name, view in views.items() if not view.is_materialized}
         return replace(query, tokens=tokens, saved_queries=bodies) if bodies else query
 
     def _check_inputs(self, query: Query) -> None:

@@ -66,11 +66,13 @@ class PreparedStatement:
     """A parsed statement. `columns` is the result description that the client has been given.
 
     `portal_columns` is the last description of one of its portals. JDBC reuses that for later portals.
+    `dialect` is the session's when it was prepared.
     """
 
     tokens: list[Token]
     type_oids: tuple[int, ...]
     literal_settings: dict[str, str]
+    dialect: str
     columns: list[ResultColumn] | None = None
     portal_columns: list[ResultColumn] | None = None
 
@@ -97,6 +99,7 @@ class Portal:
     `binary_flags` is None for a cursor until its first FETCH, and in the simple query protocol.
     `time_zone` is the one in which the rows of `stream` are encoded. `accepted_zone` is one for which
     their values are known to be right. `commit_zone` is the one in which PostgreSQL computes a held cursor.
+    `declared_settings` gave a cursor's text its meaning. `is_on_row` is set while it has a current row.
     """
 
     command: Command | None
@@ -112,6 +115,8 @@ class Portal:
     time_zone: str | None = None
     accepted_zone: str | None = None
     commit_zone: str | None = None
+    declared_settings: dict[str, str] = field(default_factory=dict)
+    is_on_row: bool = False
 
 
 @dataclass
@@ -157,7 +162,9 @@ class Executor:
                 "DEALLOCATE some",
             )
         type_oids += (0,) * (min(count_parameters(tokens), _MAX_PARAMETER_COUNT) - len(type_oids))
-        self.statements[name] = PreparedStatement(tokens, type_oids, self.settings.get_analysis_values())
+        self.statements[name] = PreparedStatement(
+            tokens, type_oids, self.settings.get_analysis_values(), self.settings.dialect
+        )
 
     def bind_statement(self, statement: PreparedStatement, parameters: Parameters) -> Command | None:
         return self.bind_command(statement.parse_command(), parameters)
@@ -168,6 +175,7 @@ class Executor:
         if not isinstance(command, Execute):
             return command and bind_parameters(command, parameters)
         statement = self.get_statement(command.name)
+        self._check_settings({"crossfeed.dialect": statement.dialect}, "PREPARE")
         query = statement.parse_command()
         query = query and bind_parameters(query, Parameters(statement.type_oids))
         if not isinstance(query, Query):
@@ -286,7 +294,12 @@ class Executor:
             case Fetch():
                 cursor = self._open_cursor(command.name, portal.binary_flags)
                 stream, is_discarded = self._start_portal(cursor), command.tag == "MOVE"
-                tag = f"{command.tag} {self._write_rows(stream, command.row_count, cursor, is_discarded)}"
+                if command.row_count == 0 and cursor.is_on_row and not is_discarded:
+                    raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, "cursors can only scan forward")
+                row_count = self._write_rows(stream, command.row_count, cursor, is_discarded)
+                if command.row_count != 0:
+                    cursor.is_on_row = row_count == command.row_count
+                tag = f"{command.tag} {row_count}"
             case CopyOut():
                 tag = f"COPY {self._copy_rows(command)}"
             case DeclareCursor():
@@ -343,6 +356,7 @@ class Executor:
     def _start_portal(self, portal: Portal) -> RowStream:
         if portal.stream:
             return portal.stream
+        self._check_settings(portal.declared_settings, "DECLARE")
         portal.time_zone = self.settings.get_value("timezone")
         if portal.binary_flags is None:
             portal.binary_flags = [bool(portal.cursor and portal.cursor.is_binary)]
@@ -356,6 +370,13 @@ class Executor:
             portal.stream = RowStream(encode_data_rows([value]))
         portal.accepted_zone = self.settings.get_value("timezone")  # The query may have called `set_config`.
         return portal.stream
+
+    def _check_settings(self, values: dict[str, str], keyword: str) -> None:
+        """A query is planned at its first use, which must have the `values` of its declaration."""
+        for name, value in values.items():
+            if self.settings.get_value(name) != value:
+                message = f"{name} has changed since {keyword}"
+                raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, message, f"set it before {keyword}")
 
     def _check_time_zone(self, portal: Portal) -> None:
         """Rows are computed ahead of their FETCH, so their expressions cannot follow a new zone."""
@@ -422,7 +443,10 @@ class Executor:
             types = self.reader.infer_parameter_types(query)
             parameters = self.reader.front_end.normalize_time_parameters(query.parameters, types)
             query = replace(query, parameters=parameters)
-        self.add_portal(command.name, Portal(query, columns=columns, cursor=command))
+        settings = {name: self.settings.get_value(name) for name in ("crossfeed.dialect", "search_path")}
+        self.add_portal(
+            command.name, Portal(query, columns=columns, cursor=command, declared_settings=settings)
+        )
         return "DECLARE CURSOR"
 
     def _open_cursor(self, name: str, binary_flags: Sequence[bool] | None) -> Portal:

@@ -77,7 +77,9 @@ class SnapshotReader:
 
     def describe_query(self, query: Query, reads_rows: bool = False) -> list[ResultColumn]:
         """Return the result columns of `query` without running it. `reads_rows` is set for a cursor."""
-        return self.definitions.run_expanded(query, partial(self._describe_query, reads_rows=reads_rows))
+        return self.definitions.run_expanded(
+            query, partial(self._describe_query, reads_rows=reads_rows), reads_rows
+        )
 
     def _bind_saved_queries(self, query: Query) -> None:
         """Raise the error of a saved query in `query` that does not bind by itself to the present columns."""
@@ -131,7 +133,9 @@ class SnapshotReader:
 
     def start_query(self, query: Query, row_format: RowFormat) -> tuple[list[ResultColumn], RowStream]:
         """Run `query` until it has produced its first rows."""
-        return self.definitions.run_expanded(query, partial(self._admit_query, row_format=row_format))
+        return self.definitions.run_expanded(
+            query, partial(self._admit_query, row_format=row_format), reads_rows=True
+        )
 
     def _admit_query(self, query: Query, row_format: RowFormat) -> tuple[list[ResultColumn], RowStream]:
         queue = self._context.database.query_queue
@@ -178,6 +182,7 @@ class SnapshotReader:
 
     def end_transaction(self) -> None:
         self.transaction.end_transaction()
+        self.definitions.end_transaction()
         self.front_end.end_transaction()
 
     def close(self) -> None:

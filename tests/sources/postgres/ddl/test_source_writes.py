@@ -38,6 +38,14 @@ def test_table_leaves_the_publication_until_its_identity_is_corrected(orders, st
         assert list(replica.table_gaps) == ["orders"]
 
 
+@pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="only a running capture can remove the table")
+@pytest.mark.parametrize("statement", [DROP_KEY, VIRTUAL_COLUMN])
+def test_update_succeeds_while_capture_is_stopped(orders, statement):
+    with orders.replicate("orders"):
+        orders.execute(statement)
+    assert orders.execute(UPDATE).rowcount == 100
+
+
 def install_documented_event_trigger(database):
     [sql] = [
         block for block in re.findall(r"```sql\n(.*?)```", MANUAL.read_text(), re.S) if "TRIGGER" in block
