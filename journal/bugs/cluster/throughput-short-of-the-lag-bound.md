@@ -1,5 +1,7 @@
 # LIMIT-14: very large work exceeds the lag of 60 s (open)
 
+> Superseded in part by [STALL-2](backlog-delays-other-sources.md).
+
 **Found by:** the review of the benchmarks against the promises. A transaction of 10M rows took 72 to 98 s, a restart at 500M rows 113 s, and a paused MinIO node
 126 s. A long outage's backlog, and 300 analysts on a shard of 500M rows, also exceed the bound.
 

@@ -1,5 +1,7 @@
 # Slow nodes
 
+> Superseded in part by [STALL-1](../../bugs/cluster/noisy-workers-restart-a-step.md).
+
 ## Problem
 
 On 216 machines, a capture host capped at 4 Mbit/s kept its leases beside a healthy standby, and the lag reached

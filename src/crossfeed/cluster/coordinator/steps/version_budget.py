@@ -35,7 +35,7 @@ _HALF_LIFE_SECONDS = 20.0
 _MIN_COST_FACTOR, _MAX_COST_FACTOR = 1.5, 5
 _DEADLINE_SECONDS = 45.0
 """From the start of a backlog. The rest of the promised 60 s is for capture, the last version and readers."""
-_SPLIT_DEADLINE_SECONDS = 35.0
+_SPLIT_DEADLINE_SECONDS = 25.0
 """Capture has already needed time to read a whole large transaction."""
 _TARGET_PER_OVERDUE_SECOND = 0.03
 _MIN_LONG_SECONDS, _LONG_FACTOR = 1.0, 3
@@ -76,6 +76,7 @@ class _SourceBudget:
         deadline: Set while the source has a backlog.
         samples: The size and the seconds of the latest versions with a share, the last at `sampled_at`.
         slope: The seconds per byte, from the latest samples whose sizes differed enough. 0 if unknown.
+        has_few_spans: The latest of `samples` could hardly have been smaller.
         is_target_unreachable: Every version since one with few spans has been far over the target.
     """
 
@@ -86,6 +87,7 @@ class _SourceBudget:
     sampled_at: float = 0.0
     samples: deque[tuple[int, float]] = field(default_factory=lambda: deque(maxlen=_SAMPLE_COUNT))
     slope: float = 0.0
+    has_few_spans: bool = False
     is_target_unreachable: bool = False
 
     def get_share_factor(self, now: float) -> float:
@@ -154,10 +156,12 @@ def _update_share(
 ) -> None:
     """The version of `choice` has read `size` bytes of the backlog of the source `name`, in `seconds`."""
     unread_size, now = choice.pending_sizes[name] - size, choice.chosen_at + seconds
-    # One slow version may be due to noise.
-    was_slow = bool(source.samples) and source.samples[-1][1] > _TARGET_SECONDS / 2
+    previous_seconds = source.samples[-1][1] if source.samples else 0.0
     source.add_sample(size, seconds, now)
-    source.is_target_unreachable |= was_slow and choice.span_counts[name] <= _FEW_SPAN_COUNT
+    had_few_spans, source.has_few_spans = source.has_few_spans, choice.span_counts[name] <= _FEW_SPAN_COUNT
+    # One slow version may be due to noise, so the previous one must confirm it.
+    source.is_target_unreachable |= source.has_few_spans and previous_seconds > _TARGET_SECONDS / 2
+    source.is_target_unreachable |= had_few_spans and previous_seconds > _UNREACHABLE_SECONDS
     source.is_target_unreachable &= seconds > _UNREACHABLE_SECONDS
     read_factor, previous_factor = size / choice.first_share, source.share_factor
     source.adjust_share(read_factor, seconds, source.get_target_seconds(unread_size, usual_seconds, now))
