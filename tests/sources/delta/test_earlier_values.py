@@ -1,6 +1,7 @@
 """A table that release 0.3.0 may have decoded wrongly is read again after an upgrade, and no other."""
 
 from decimal import Decimal
+from pathlib import Path
 
 import msgspec
 import pyarrow as pa
@@ -19,17 +20,20 @@ DECIMALS = pa.array([Decimal("5155525310426098.055685211"), 1], pa.decimal128(25
 
 
 @pytest.mark.parametrize(
-    ("delta_type", "options", "expected_names"),
+    ("delta_type", "is_file_deleted", "expected_names"),
     [
-        ("decimal(38,28)", {"stored": DECIMALS}, ["rates"]),
-        ("decimal(38,22)", {"stored": DECIMALS}, []),
+        ("decimal(38,28)", False, ["rates"]),
+        ("decimal(38,22)", False, []),
+        ("decimal(38,22)", True, []),
     ],
 )
-def test_suspect_table_has_one_gap(lake, delta_type, options, expected_names):
-    lake.create_from_actions(delta_type, **options)
+def test_suspect_table_has_one_gap(lake, delta_type, is_file_deleted, expected_names):
+    lake.create_from_actions(delta_type, stored=DECIMALS)
     source = lake.create_source()
     with Replica(source, [describe_with_errors(source, "rates")]) as replica:
         replica.backfill()
+        if is_file_deleted:
+            Path(lake.url, "rates", "data.parquet").unlink()
         token = msgspec.msgpack.decode(replica.checkpoint.resume_token)
         del token["cursors"]["rates"]["has_checked_values"]
         replica.checkpoint = Checkpoint(replica.checkpoint.position, msgspec.msgpack.encode(token))

@@ -23,7 +23,8 @@ def may_have_wrong_values(snapshot: Snapshot, table: TableSchema) -> bool:
     decimals = [c for c in columns if pa.types.is_decimal(c.physical_type) and c.physical_type.scale]
 
     def has_wider_decimal(file: DataFile) -> bool:
-        with suppress(MissingFileError):  # VACUUM deletes only files whose rows a later commit has removed.
+        # VACUUM deletes only files that a later commit has removed.
+        with suppress(MissingFileError), snapshot.directory.translate_errors():
             parquet_file = open_parquet_file(snapshot.directory, file)
             return any(
                 _can_overflow(parquet_file.schema_arrow.field(name).type, column.physical_type)
