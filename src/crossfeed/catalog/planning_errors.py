@@ -29,11 +29,12 @@ def is_caused_by_change(
     builds = [item for item in catalog.list_active_builds() if item.name == name][-1:]
     digest = find_sql_digest(config, name)
     is_reconfigured = any(find_reconfigured_mirrors(config, item) for item in builds)
+    is_built = any(item.sql_digest == digest for item in builds)
     if previous is None:
-        return is_reconfigured or not any(item.sql_digest == digest for item in builds)
+        return is_reconfigured or not is_built
     if name not in previous.served_views:
         return True
-    has_same_sql = digest is not None and digest == find_sql_digest(previous, name)
+    has_same_sql = is_built or (digest is not None and digest == find_sql_digest(previous, name))
     old, new = previous.views[name], config.views[name]
     if not has_same_sql and (old.sql, old.dialect) != (new.sql, new.dialect):
         return True
