@@ -1,5 +1,7 @@
 # The writer's load: results, merges, checkpoints and memory
 
+> Superseded in part by [one memory budget](memory-budget.md).
+
 ## Problem
 
 [The full-size run](../testing/full-size-run.md) left three gaps. An overload halved a gateway's throughput. With 300 analysts on 40M orders, the first tier change took

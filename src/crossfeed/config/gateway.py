@@ -74,11 +74,11 @@ class GatewayConfig(Section):
         process_count: The reader processes. By default they start on demand, up to one for each of `threads`
             and for each GiB of `memory_limit`.
         threads: The threads that one query may use. Defaults to the number of cores.
-        memory_limit: For rows and queries together, as a size or as a share of the machine's memory.
+        memory_limit: For all of a node's processes, as a size or as a share of the machine's memory.
         max_resident_bytes: Further rows are kept on disk. Defaults to half of `memory_limit`.
         save_to_bucket: A cluster also saves large views in the object store, for nodes with an empty disk.
-        max_concurrent_queries: Further queries of views wait in a queue. Defaults to twice the number of
-            readers, and at least half of `threads`.
+        max_concurrent_queries: Of each class of work. Further queries of views wait in a queue. Defaults to
+            twice the number of readers, and at least half of `threads`.
         queue_timeout_seconds: How long a query may wait in that queue, or a tenth of it during a lasting
             overload. 0 means no timeout.
         statement_timeout_seconds: The default of a session's `statement_timeout`. 0 means no timeout.
