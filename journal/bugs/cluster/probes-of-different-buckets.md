@@ -6,6 +6,6 @@
 
 **Fix.** All probes use the first bucket, so a bucket's fault delays all nodes alike. **Cost:** a slow link from one host to only another bucket moves no lease.
 
-The script depends on chance. It can also stall because the bucket fails between a manifest's write and its read, which the manual allows.
+The script passed once after the fix, but depends on chance. It can also stall because the bucket fails between a manifest's write and its read, which the manual allows.
 
 **Test:** `test_probes_of_a_hosts_delay_use_one_bucket`.

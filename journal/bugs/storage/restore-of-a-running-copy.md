@@ -28,6 +28,8 @@ its maintainer starts before the report is read. Backfills and repairs that the 
 If the last commit cannot be read, the definitions come from the newest readable copy, and every view is loaded again.
 
 **Cost.** About 50 bytes and the tables' names in each capture record. A record of 0.4.0 proves nothing, so a restore before the first start of this release repairs its shard.
-Rows that an earlier restore has left wrong are not found at the upgrade: nothing stored tells that restore from one of a stopped copy. `verify --repair` corrects them.
+Nothing stored tells an earlier restore of a running copy from a harmless one, so every pipeline that 0.4.0 has restored is repaired once after the upgrade.
+
+Seven further pairs of four snapshots under load, two of them from just after an edit, gave exact views in a group and alone. The three pairs of one moment kept their generation.
 
 **Tests:** tests/cli/test_restore_running_copy.py and tests/cluster/capture/test_coverage.py.

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from crossfeed.cluster.capture.coverage import fit_record_to_views
+from crossfeed.cluster.capture.coverage import fit_record_to_views, update_coverage
 from crossfeed.cluster.capture.retention import add_backfills, assign_next_writer, list_backfill_requests
 from crossfeed.cluster.coordinator.steps.scheduling import Scheduler
 from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
@@ -45,6 +45,15 @@ def fit_capture(record, missing_count=0):
 @pytest.mark.parametrize("chunk_count", [2, 3])
 def test_log_of_the_same_moment_continues(chunk_count):
     assert fit_capture(record := build_capture(2, chunk_count)) == record
+
+
+@pytest.mark.parametrize("first_epoch", [0, 1001])
+def test_log_that_an_earlier_release_has_restored_is_repaired_once(first_epoch):
+    arguments = ([MIRROR.table], [1], HistoryRecord(first_epoch=first_epoch))
+    record = update_coverage(replace(build_capture(), coverage=None), *arguments)
+    assert (record.checkpoint is None) == bool(first_epoch)
+    continued = replace(record, checkpoint=Checkpoint(Position(2, 9)))
+    assert update_coverage(continued, *arguments) == continued
 
 
 def test_repair_that_the_restored_view_has_not_requested_is_dropped():

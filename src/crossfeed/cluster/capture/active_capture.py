@@ -13,7 +13,7 @@ from crossfeed.catalog.source_catalog import merge_tables
 from crossfeed.cluster.capture.backfill import BackfillError
 from crossfeed.cluster.capture.coordinator_client import CoordinatorClient
 from crossfeed.cluster.capture.counters import CaptureTotals
-from crossfeed.cluster.capture.coverage import compute_coverage_digest
+from crossfeed.cluster.capture.coverage import update_coverage
 from crossfeed.cluster.capture.heads import HeadService
 from crossfeed.cluster.capture.identity import (
     drop_logs_of_moved_shards,
@@ -64,7 +64,7 @@ from crossfeed.storage.marker import check_marker
 from crossfeed.storage.object_store import LARGE_PROBE_SIZE, ObjectStoreError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.record_copies import RecordCopier
-from crossfeed.storage.records import CaptureRecord, LogCoverage, ShardId, ViewDefinition, ViewSnapshot
+from crossfeed.storage.records import CaptureRecord, ShardId, ViewDefinition, ViewSnapshot
 from crossfeed.storage.segments import Segment, Stream
 from crossfeed.storage.temporary_files import translate_full_disk
 
@@ -297,11 +297,10 @@ class ActiveCapture:
 
     def _store_coverage(self, tables: list[TableSchema], views: ViewSnapshot) -> None:
         """The catalog of `views` must have its copy. See `coverage`."""
-        record, digest = self._record.value, compute_coverage_digest(tables, views, self._shard_id)
-        if record.coverage is None or record.coverage.digest != digest:
-            history = read_history(self._node.storage.metadata).record
-            coverage = LogCoverage(digest, tuple(table.name for table in tables), history)
-            self._record.write(replace(record, coverage=coverage))
+        builds = [item.build for item in find_readers(views, self._shard_id)]
+        history = read_history(self._node.storage.metadata).record
+        if (record := update_coverage(self._record.value, tables, builds, history)) != self._record.value:
+            self._record.write(record)
 
     def _reset_backoff_if_repaired(self) -> None:
         if has_finished_scans(self._record.value):

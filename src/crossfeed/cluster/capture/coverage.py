@@ -28,14 +28,23 @@ from crossfeed.cluster.capture.retention import (
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.storage.history import HistoryRecord
-from crossfeed.storage.records import Backfill, CaptureRecord, ShardId, ViewSnapshot
+from crossfeed.storage.records import Backfill, CaptureRecord, LogCoverage, ShardId, ViewSnapshot
 from crossfeed.storage.segments import Stream
 
 
-def compute_coverage_digest(tables: Sequence[TableSchema], views: ViewSnapshot, shard_id: ShardId) -> str:
-    """Include the builds, since a backfill omits the columns of one that has been removed."""
-    builds = [item.build for item in find_readers(views, shard_id)]
-    return hashlib.sha256(repr((tables, builds)).encode()).hexdigest()[:16]
+def update_coverage(
+    record: CaptureRecord, tables: Sequence[TableSchema], builds: Sequence[int], history: HistoryRecord
+) -> CaptureRecord:
+    """Return the record for a session that captures `tables` for `builds`, whose catalog precedes `history`.
+
+    The builds count too, since a backfill omits the columns of one that has been removed.
+    """
+    digest = hashlib.sha256(repr((tables, builds)).encode()).hexdigest()[:16]
+    if record.coverage and record.coverage.digest == digest:
+        return record
+    if record.coverage is None and record.checkpoint and history.first_epoch:
+        record = abandon_log(record, "an earlier release has restored the log without checking its start")
+    return replace(record, coverage=LogCoverage(digest, tuple(table.name for table in tables), history))
 
 
 def list_loading_shards(views: ViewSnapshot) -> set[ShardId]:
