@@ -8,6 +8,7 @@ import urllib3
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
+from crossfeed.config.gateway import GatewayConfig
 from crossfeed.config.monitoring import MonitoringConfig
 from crossfeed.monitoring.monitor import HistoryPoint
 from crossfeed.monitoring.report import BuildStatus, PipelineStatus, ShardPosition
@@ -19,7 +20,7 @@ MARKUP = "<b>bold</b> & </td>"
 class CountingMonitor:
     """Its view's version rises with each request."""
 
-    config = SimpleNamespace(sources=["erp"])
+    config = SimpleNamespace(sources=["erp"], gateway=GatewayConfig())
     history = tuple(HistoryPoint(time, {"erp": time / 10}, {"erp": 5}, {"erp": 0}) for time in (1, 2, 60))
     definitions = ()
     is_live = True

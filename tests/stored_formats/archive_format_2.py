@@ -158,6 +158,8 @@ def write_stores_archive(directory):
         with stores.shop.pipeline:
             stores.wait_until_exact()
             stores.change_sources(0)
+            # Unlike shipment 0, this one is in the view, so the stored position has a captured change.
+            stores.shipments.update_one({"order_id": 9}, {"$set": {"dest.city": "Riga"}})
             stores.wait_until_exact()
     for path in [
         *directory.glob("mongo/data/diagnostic.data/*"),

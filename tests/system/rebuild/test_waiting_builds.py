@@ -77,7 +77,7 @@ def test_repair_of_a_locked_table_blocks_no_other_repair(tmp_path):
                 pipeline.wait_for_status(name, "fresh")
             with pipeline.pause_role("capture"):
                 locker.execute("ALTER TABLE orders ATTACH PARTITION orders_1 FOR VALUES FROM (10) TO (20)")
-                locker.execute("BEGIN; CLUSTER orders_1 USING orders_1_pkey")
+                locker.execute("BEGIN; LOCK orders_1")
             pipeline.wait_for(lambda: "comparing east.orders" in pipeline.log_path.read_text())
             execute_sql(east.url, "ALTER TABLE rates ALTER amount TYPE int USING amount + 1")
             pipeline.wait_for(lambda: pipeline.query("SELECT amount FROM rates") == [(11,)])
