@@ -19,6 +19,7 @@ A gateway derives that from the stored records, before its first report.
 
 **Cost:** An edit waits for its slowest reader in the group. After the upgrade, a reader whose own edit is unfinished is `stale` although its inputs may be unchanged.
 
-**Failed runs:** Both upgrade tests first sent SIGHUP to a supervisor that had not yet installed its handler. They now wait for the views.
+**Failed runs:** Both upgrade tests first sent SIGHUP to a supervisor that had not yet installed its handler. They now wait for the views. On the unfixed code, the seeded test first ended with a timeout that hid the
+disagreement, which it now reports for both seeds.
 
 **Tests:** `tests/system/rebuild/test_layered_edits.py`, with seeded edits and errors on a running pipeline, and `tests/cluster/coordinator/test_swaps.py` for random graphs of views and groups.

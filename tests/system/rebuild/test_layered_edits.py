@@ -150,7 +150,10 @@ def test_old_builds_go_on_together_while_the_edit_itself_fails(shop):
 def test_views_agree_under_random_edits_and_errors(shop, seed):
     def change_and_check():
         shop.execute("UPDATE orders SET amount = amount + 1 WHERE id = 2")
-        results.append(shop.check_agreement())
+        try:
+            results.append(shop.check_agreement())
+        except AssertionError as error:  # The edits are paced by `results`, so this thread must go on.
+            results.append(error)
 
     random, results = Random(seed), []
     with run_repeatedly(change_and_check, 0.05):
@@ -165,6 +168,7 @@ def test_views_agree_under_random_edits_and_errors(shop, seed):
             shop.pipeline.wait_for(lambda count=result_count: len(results) >= count)
         shop.set_errors(())
         shop.wait_for_revision()
+    assert [result for result in results if isinstance(result, AssertionError)] == []
     assert sum(result is not None for result in results) > len(results) / 2
 
 
