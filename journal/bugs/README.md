@@ -41,6 +41,8 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [STOP-20: a compactor without the object store blocked every new view](cluster/compactor-blocks-new-view.md)
 - [A corrected cell error stopped a view for good](cluster/corrected-error-stops-view.md)
 - [A deposed coordinator never became a standby again](cluster/deposed-coordinator-ignores-cancellation.md)
+- [QUERY-4: A dropped view was served while another view had yet to copy its mirror](cluster/dropped-view-is-served.md)
+- [DATA-14: An edit brought back a row that `drop --view` had corrected](cluster/edit-undoes-a-reload.md)
 - [ROW-12: one schema's views never learned an enum value](cluster/enum-in-second-schema.md)
 - [A mirror whose lookups outran the history was widened only by chance](cluster/expired-history-reported-late.md)
 - [Faults of views that fail in, join or leave a group](cluster/groups-under-test.md)
@@ -50,16 +52,21 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A partitioned worker had all of its peers quarantined](cluster/partitioned-worker-quarantines-its-peers.md)
 - [Pipelined versions kept a new view from being published](cluster/pipelining-starves-a-new-view.md)
 - [A capture's takeover made a pre-filtered view read its table again](cluster/postponed-lookups-after-a-takeover.md)
+- [With one extra bucket down, a lease moved to a standby that could not start](cluster/probes-of-different-buckets.md)
 - [A waiting publication blocked the removal that would free the bucket](cluster/publication-blocks-a-full-bucket.md)
 - [An unreachable worker kept running steps beside two slow ones](cluster/quarantined-worker-runs-steps.md)
 - [LIMIT-3: each view had its own query budget in the coordinator](cluster/query-cap-per-view.md)
 - [ROW-15 and ROW-26: no lower bound on positions survived the removal of a view](cluster/readded-view-moves-backward.md)
+- [DATA-12, QUERY-9: A view and its reader were `fresh` in one group, and disagreed](cluster/reader-keeps-an-old-definition.md)
 - [A rebuild copied another view's wrong mirror](cluster/rebuild-copies-wrong-mirror.md)
 - [Harmless DDL beside a late log made a lookup mirror full](cluster/rejected-snapshots-widen-a-mirror.md)
 - [ROW-13: a retyped column kept its old plan](cluster/retyped-column.md)
 - [Review of relayed registration, overlapped backfills and sliced fan-outs](cluster/review-of-the-overlapped-write-path.md)
-- [LIMIT-14: very large work exceeds the lag of 60 s (open)](cluster/throughput-short-of-the-lag-bound.md)
+- [QUERY-8: A `SELECT *` view lacked a column that its readers had](cluster/star-expanded-at-different-times.md)
+- [HANG-5: A replaced statement waited for good, and a canceled DROP took effect later](cluster/statements-that-wait.md)
+- [LIMIT-14: very large work exceeds the lag of 60 s (open)](cluster/throughput-short-of-the-lag-bound.md) *(superseded in part)*
 - [Two large fan-outs stopped their group for ever](cluster/two-fan-outs-alternate.md)
+- [HANG-2, QUERY-5: One view that could not be planned stopped every other, and no status listed it](cluster/unplannable-view-stops-the-pipeline.md)
 - [LIMIT-6: a worker on a slow link cost 14 s](cluster/worker-on-a-slow-link.md)
 
 ## engine
@@ -91,6 +98,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A copy of a pipeline deleted a file that the original then committed](export/copy-deleted-uncommitted-files.md)
 - [A corrupt `_last_checkpoint` stops all exports](export/corrupt-checkpoint-pointer.md) *(superseded)*
 - [An export never resumed after it had found a corrupt file, or lost its state object](export/corrupt-file.md)
+- [DATA-22: a damaged commit misled readers until the next interval](export/damaged-commit-until-the-next-interval.md)
 - [The export lagged for as long as one MinIO node was paused](export/during-a-minio-pause.md)
 - [A struct without fields stopped an export](export/empty-struct.md)
 - [An exporter without the object store kept its lease](export/exporter-keeps-lease-without-store.md)
@@ -100,12 +108,18 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A stopped copy of a pipeline resumed its export, and one changed byte stopped the original's](export/stopped-copy-resumed-and-changed-bytes.md)
 - [The export wrote times in Arrow's text form](export/time-text.md)
 
+## iceberg
+
+- [DATA-15: views kept wrong values of imported Iceberg files](iceberg/imported-files.md)
+- [DATA-22: a version had half of a commit to several Iceberg tables](iceberg/split-commit.md)
+
 ## mongodb
 
 - [A backlog hid the restore of a MongoDB shard](mongodb/backlog-hides-shard-restore.md)
 - [The documents of `cloneCollectionAsCapped` never reached a view](mongodb/clone-as-capped.md)
 - [Changes were lost once the config server became a shard](mongodb/config-shard.md)
 - [A JSON value that looked like a DBRef had its fields reordered](mongodb/dbref-field-order.md)
+- [A write that was sent directly to a MongoDB shard left wrong rows](mongodb/direct-write-to-a-shard.md)
 - [A dropped database stopped the check of a restarted MongoDB shard](mongodb/dropped-database-stops-oplog-scan.md)
 - [ROW-10: a forced failover to a late member raised no gap](mongodb/forced-failover.md)
 - [ROW-23: a lookup through `mongos` found nothing after `dropDatabase`](mongodb/lookup-after-drop-database.md)
@@ -117,6 +131,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [After `removeShard`, each commit took 10 s to appear](mongodb/removed-shard.md)
 - [A shard that was restored before its migration committed lost the chunk unnoticed](mongodb/restore-before-a-migration-commits.md)
 - [ROW-35: the restore of one MongoDB shard could go unnoticed](mongodb/restore-of-one-shard.md) *(superseded in part)*
+- [DATA-22: a restore was missed while a migration's donor was suspended](mongodb/restore-while-a-donor-is-suspended.md)
 - [A restored MongoDB shard could lose a migrated chunk unnoticed](mongodb/restored-shard-loses-migrated-chunk.md) *(superseded in part)*
 - [A session on a sharded MongoDB started by reading up to 300 s of the oplog again](mongodb/session-start-rereads-oplog.md)
 - [Planning visited MongoDB's shards one by one](mongodb/shards-planned-one-by-one.md)
@@ -127,17 +142,26 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 
 ## mysql
 
+- [DATA-9: a MySQL 9.6 replica of an older primary lost cascaded changes](mysql/cascade-on-replica.md)
+- [DATA-8: capture stayed on the old server when the URL moved to a copy of its disk](mysql/disk-copy.md)
+- [DATA-6: a failover replayed a replica's old transaction over newer rows](mysql/errant-transaction.md)
 - [A column that was dropped and added again elsewhere shifted the captured ones](mysql/moved-column.md)
-- [MySQL and Iceberg: cases from other tools' bug reports](mysql/public-reports.md)
+- [MySQL and Iceberg: cases from other tools' bug reports](mysql/public-reports.md) *(superseded in part)*
+- [DATA-7: a reset of the binary log lost commits while the view was fresh](mysql/reset-binary-log.md)
 - [MySQL: statements that the log reader misclassified](mysql/statements-in-comments.md)
+- [A switchover made wait_for return early, and its reversal lost commits](mysql/switchover.md)
+- [LEAK-5: MySQL's default allowed plaintext and verified no certificate](mysql/tls-default.md)
+- [DATA-22: a TRUNCATE under sql_log_bin = 0 was missed](mysql/unlogged-truncate.md)
 
 ## operations
 
 - [`drop --abandon-source` for one dead shard abandoned all shards](operations/abandon-source-with-live-shards.md)
 - [`apply` ignored users and secrets, and exited with 0](operations/apply-ignored-users-and-secrets.md)
 - [`check` passed files that `run` refused](operations/check-passes-what-run-refuses.md)
+- [HANG-12: Commands knew only the views of the file](operations/commands-know-only-the-file.md)
 - [The delayed write of one apply undid a later one](operations/delayed-apply-undoes-later-apply.md)
 - [`drop` found nothing once the metadata was lost](operations/drop-after-lost-metadata.md)
+- [`drop --view` of a view with `served = false` promised a reload, and did nothing](operations/drop-of-an-unserved-view.md)
 - [`drop` released no slot on a full disk](operations/drop-on-a-full-disk.md)
 - [STOP-32 and LIMIT-1: the digests of a table's section covered too little, and too much](operations/edits-of-table-sections.md)
 - [On a full volume, a stopped view was `lagging` without a message](operations/full-disk-without-a-cause.md)
@@ -160,12 +184,14 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [LIMIT-4: SIGHUP with an unedited older file undid a later apply](operations/sighup-reverts-applied-revision.md)
 - [ANS-9: the status was wrong after a restart or pause of the coordinator](operations/status-after-coordinator-faults.md)
 - [SEC-7: the status endpoint showed source values to any machine](operations/status-endpoint.md)
+- [LEAK-5: the status page showed anyone the causes that gateways hide](operations/status-page-had-no-login.md)
 - [Two coordinators passed `/health/active`](operations/two-coordinators-report-active.md)
 - [A stored plan lacked the error columns of a fix](operations/upgrade-adds-error-columns.md)
 - [An upgrade kept a wrong plan over JSON in a text column](operations/upgrade-keeps-json-text-plan.md)
 - [A view stayed stopped after the upgrade that fixed its stop](operations/upgrade-keeps-unneeded-error.md)
 - [One unreachable source delayed an upgrade by a timeout for each view](operations/upgrade-with-unreachable-source.md)
 - [An upgraded view was fresh with the rows of an earlier release](operations/upgraded-views-were-fresh-with-old-rows.md)
+- [DATA-22: wrong rows of earlier releases survived an upgrade](operations/wrong-values-survived-an-upgrade.md)
 
 ## planner
 
@@ -179,6 +205,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A join key with columns of two tables (STOP-4, STOP-26)](planner/composite-join-keys.md)
 - [Elements of a computed array compared as plain text](planner/computed-list-loses-source-type.md)
 - [A filter made a dimension an ordinary input](planner/filter-demotes-dimension.md)
+- [DATA-3: `FILTER` was ignored for a constant argument](planner/filter-of-a-constant.md)
 - [`HAVING` read a column where DuckDB reads the alias](planner/having-alias-shadows-group-key.md)
 - [A join on `tenant_id` alone ran first, and stored a product](planner/join-on-partial-key.md)
 - [`->` with a wildcard path was refused](planner/json-arrow-wildcard.md)
@@ -187,12 +214,15 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A lambda that returns a plain `numeric` column was refused](planner/lambda-returns-numeric.md)
 - [A string literal was rounded to the scale of a `DECIMAL` beside it](planner/literals-beside-a-decimal.md)
 - [A search of a map compared a `citext` by its bytes](planner/map-search-ignores-source-type.md)
+- [DATA-1, DATA-2: views missed a value that an enum had gained](planner/new-enum-values.md)
 - [A subquery could not name an outer table that is called like its own column](planner/outer-table-named-like-inner-column.md)
 - [An error in a partition key was hidden if the key was only a condition](planner/partition-key-as-a-condition.md)
 - [A comparison of plain text beside a nested enum or citext was refused](planner/plain-field-beside-a-source-type.md)
 - [Range joins multiplied if their date came from a dimension](planner/range-join-through-dimension.md)
+- [DATA-21: text was rounded beside a `DECIMAL`, and the collation `C` folded all letters](planner/rounded-text-and-ascii-case.md)
 - [Solving a difference from the clock dropped its failures](planner/solved-clock-differences.md)
 - [A string literal beside a column stopped the view](planner/string-literal-in-macro.md)
+- [DATA-13: a reader of a view had other winners of ties than the view](planner/ties-in-a-view-that-others-read.md)
 - [A union of two enums kept its order after one gained a label](planner/union-of-equal-enums.md)
 
 ## postgres
@@ -201,6 +231,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ROW-3: attaching a partitioned table loses its rows](postgres/attach-subpartitioned-table.md)
 - [A partition that was attached just before a crash of the source was never read](postgres/attachment-before-crash.md)
 - [A `bpchar` without a length lost its trailing spaces](postgres/bpchar-padding.md)
+- [A standby that has caught up is not awaited while views are being created, so a failover removes served rows](postgres/caught-up-standby-was-not-awaited.md)
 - [ROW-6: a repair in a LATIN1 database deletes rows](postgres/checksums-in-parallel-workers.md)
 - [A commit was served before its synchronous standby had confirmed it](postgres/commit-served-before-its-synchronous-standby.md)
 - [A view never loaded at a connection limit if the URL listed a standby](postgres/connection-limit-with-several-hosts.md)
@@ -218,13 +249,14 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ROW-16: a partition's filter hides changes from its parent](postgres/filter-on-partition.md)
 - [A former inheritance child stayed in the publication](postgres/former-child-stays-published.md)
 - [A former primary that was removed from a URL kept its slot](postgres/former-primary-keeps-a-slot.md)
-- [A former primary was followed as fresh](postgres/former-primary-was-followed-as-fresh.md)
+- [A former primary was followed as fresh](postgres/former-primary-was-followed-as-fresh.md) *(superseded in part)*
 - [Views were repaired from a former primary that had returned](postgres/former-primary.md)
 - [A column that only a partition generates was NULL in views](postgres/generated-partition-column.md)
 - [ROW-18: a grandchild joins a tree without a layout](postgres/grandchild-without-layout.md)
 - [LIMIT-12: harmless PostgreSQL DDL causes a comparison](postgres/harmless-ddl.md)
 - [A nondeterministic collation had DuckDB's weights, not the server's](postgres/icu-versions.md)
 - [A late log's delay counted twice for a partitioned table](postgres/idle-log-is-no-pause.md)
+- [DATA-4: DDL that was logged but not yet visible](postgres/invisible-ddl.md)
 - [PostgreSQL leads that were ruled out](postgres/leads-postgres.md)
 - [Each locked former child held the shard for 5 seconds](postgres/locked-former-children.md)
 - [A new inheritance child under `CREATE INDEX` held its shard for 10 s](postgres/locked-new-child.md)
@@ -242,10 +274,12 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [An open load of a new partition or child held the whole shard](postgres/open-load-of-new-partition.md)
 - [LIMIT-11: an open migration held a whole PostgreSQL shard](postgres/open-migration.md)
 - [An open GRANT on a schema held all of its tables](postgres/open-schema-grant.md)
+- [DATA-5: capture's own outage counted as a standby's delay](postgres/outage-counted-as-standby-delay.md)
 - [ROW-5: a partition loaded during slot creation counts as empty](postgres/partition-loaded-during-slot-creation.md)
 - [Publishing failed the updates of a new partition](postgres/partition-without-a-replica-identity.md)
 - [A pending detachment failed every lookup](postgres/pending-detach-stops-lookups.md)
 - [No repair started after `pg_upgrade` to PostgreSQL 18](postgres/pg-upgrade.md)
+- [LEAK-5: a pooler that reports the server's PID was not recognized](postgres/pooler-with-the-real-pid.md)
 - [On PostgreSQL 14, recurring attachments beside a large open transaction held the shard](postgres/postgres-14-attachments-restart-decoding.md)
 - [PostgreSQL 14 sent no changes of a partition that was loaded and then attached](postgres/postgres-14-omits-attached-partition.md)
 - [PostgreSQL 14 omitted a partition's changes after its detachment was rolled back](postgres/postgres-14-rolled-back-detach.md)
@@ -264,27 +298,32 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [STOP-25: resumption needed two WAL senders](postgres/second-wal-sender.md)
 - [PostgreSQL: wrong results found by a second reading](postgres/silent-errors.md)
 - [A silent PostgreSQL was noticed late while its log was polled](postgres/silent-while-polling.md)
-- [The timeout for a late standby did not bound the delay](postgres/standby-timeout-did-not-bound-the-delay.md)
+- [DATA-16: the wait for a standby split a backlog that had to be one version](postgres/split-unobserved-backlog.md)
+- [The timeout for a late standby did not bound the delay](postgres/standby-timeout-did-not-bound-the-delay.md) *(superseded in part)*
 - [A subpartition that was loaded while its table was published counted as empty](postgres/subpartition-while-published.md)
 - [SEC-1: capture became the synchronous standby](postgres/synchronous-standby.md)
 - [ROW-34: a partition that joined and left between two catalog readings](postgres/transient-partition.md)
 - [TRUNCATE hid an only child that joined and left](postgres/truncate-hides-an-only-child.md)
 - [An enum in a schema without `USAGE` stopped attachments and lookups](postgres/type-in-unusable-schema.md)
 - [A change to a detached table repaired every partitioned table of its shard](postgres/unknown-relation-repairs.md)
+- [DATA-18: a failover behind one host name removed served rows](postgres/unlisted-standbys-were-not-awaited.md)
 - [A write to an unread published table waited for any table's lock](postgres/unread-table-waits-for-lock.md)
 - [A rebuild waits while an unused column differs between shards](postgres/unused-column-differs-between-shards.md)
 - [After an upgrade, a partition with rows still counted as empty](postgres/upgrade-partition-counts-as-empty.md)
 - [An unchanged filter counted as insufficient after an upgrade](postgres/upgraded-filter-during-vacuum.md)
+- [DATA-19: `wait_for` returned without a commit on the new primary](postgres/wait-for-followed-a-former-primary.md)
 - [ROW-31: `xml` had other text in the log than in a scan](postgres/xml-text.md)
 
 ## serving
 
 - [ANS-20: a stopped view reported an age of decades](serving/age-of-stopped-view.md)
+- [MEMORY-3: a query with LIMIT 5 took a reader to 5 GB](serving/batch-of-one-long-value.md)
 - [ANS-3: the retry of a canceled FETCH skipped rows](serving/canceled-fetch.md)
 - [A review of the change log and of the search for the first groups found no wrong row](serving/change-log-and-top-groups-review.md)
 - [Results and formatting functions lacked the padding of `char(n)`](serving/char-padding-on-read.md)
 - [Patterns in queries did not see the padding of `char(n)`](serving/char-patterns-in-queries.md) *(superseded in part)*
 - [A client's file error restarted the gateway's PostgreSQL](serving/client-file-error-restarts-postgres.md)
+- [After the clock steps forward, a view that is 13 s behind is `fresh` with a lag of 0](serving/clock-step-hid-a-backlog.md)
 - [The text 'today' became a date](serving/clock-word-as-text.md)
 - [ANS-24: a computed `now` had the statement's time](serving/computed-clock-word.md)
 - [A restarted gateway answered from an earlier version](serving/confirmation-barrier.md)
@@ -295,8 +334,10 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A corrected cell error stalled the queries of every view](serving/corrected-error-stalls-gateway.md)
 - [ANS-14: a subquery ran once for equal intervals](serving/correlated-equal-values.md)
 - [A started cursor kept the earlier time zone](serving/cursor-after-set-time-zone.md)
+- [QUERY-7: a transaction or a cursor took a later definition, dialect or search path](serving/cursor-took-later-settings.md)
 - [A damaged relation cache file changed answers](serving/damaged-relation-cache-file.md)
 - [A table scan still derived bounds from `date_sub`](serving/date-sub-bounds-in-scans.md)
+- [DATA-17: a dbt seed cut text to its type's length](serving/dbt-seed-cut-text.md)
 - [SEC-2: deeply nested JSON ended a gateway or every replica](serving/deep-json.md)
 - [STOP-19: a deleted cache directory stopped a gateway's views](serving/deleted-cache.md)
 - [ANS-12: DISTINCT ON dropped the rows of unnest](serving/distinct-on-unnest.md)
@@ -314,14 +355,17 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A gateway could not start while a replaced build was a donor](serving/gateway-start-with-a-replaced-origin-build.md)
 - [STOP-35: a cast failed in a group that HAVING removes](serving/having-on-keys.md)
 - [A condition of HAVING that query nodes applied split a group, or failed](serving/having-pushdown-regressions.md)
+- [LEAK-3: one call that built huge values ended a reader](serving/huge-values-end-a-reader.md)
 - [An idle cursor timed out while it moved to disk](serving/idle-cursor-timeout.md)
 - [STOP-16: idle cursors held memory outside the limit](serving/idle-cursors.md)
+- [MEMORY-2: idle transactions each kept a copy of a dimension](serving/idle-transactions-copy-dimensions.md)
 - [ANS-19: the order of a sorted subquery was lost](serving/input-order.md)
 - [ANS-4: least and greatest compared intervals by field](serving/interval-extremum.md)
 - [A join failed if its key called a function of the gateway](serving/join-key-with-gateway-function.md)
 - [Each killed private PostgreSQL leaked a System V segment](serving/leaked-system-v-segments.md)
 - [`LIMIT` over a lateral call was wrong for some calls, and slow for the others](serving/limit-over-a-lateral-call.md)
 - [One view returned another's rows](serving/long-view-names.md)
+- [LEAK-2: a row filter with a misspelled view name was ignored](serving/misspelled-row-filter.md)
 - [NaN in a struct was sent as invalid JSON](serving/nested-nan-is-invalid-json.md)
 - [A gateway denied a view that another had just created](serving/new-view-unknown-to-another-gateway.md)
 - [ANS-15: a DECIMAL in a list truncated the other numerics](serving/numeric-list-comparison.md)
@@ -341,6 +385,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A constant that equals a key of `ROLLUP` became NULL](serving/query-constant-grouping-key.md) *(superseded in part)*
 - [`string_agg(DISTINCT ...)` failed for an argument that can fail](serving/query-distinct-aggregate-of-a-fallible-argument.md)
 - [`mode()` of `greatest` or `least` of constants fails](serving/query-mode-of-constants.md)
+- [HANG-3: the query of a killed or paused reader was not repeated](serving/query-of-a-lost-reader.md)
 - [DISTINCT ON and windows lost a sorted subquery's order](serving/query-order-in-windows-and-distinct-on.md)
 - [ORDER BY and LIMIT shuffled the rows of a set-returning call](serving/query-order-of-set-returning-calls.md) *(superseded in part)*
 - [GROUP BY and DISTINCT lost a sorted subquery's order](serving/query-order-through-groups.md)
@@ -350,6 +395,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [UNPIVOT of a checked call failed](serving/query-unpivot-of-a-checked-call.md)
 - [A stable call of invalid constants failed in a branch that no row takes](serving/query-untaken-stable-call.md)
 - [A RANGE frame of months had other rows than PostgreSQL's](serving/range-frame-of-months.md)
+- [DATA-11: a read went back after a subscription](serving/read-went-back-after-a-subscription.md)
 - [Three faults of reader processes and their shared state](serving/readers-and-shared-results.md)
 - [A removed view was still served at an earlier version](serving/removed-view-moves-backward.md)
 - [STOP-1: renaming a view by case ended the gateways](serving/rename-by-case.md)
@@ -358,11 +404,16 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [After SET TimeZone, a repeated time literal had two values](serving/repeated-time-literal.md)
 - [Reverting a rename by case hid the view until a restart](serving/reverted-rename-by-case.md)
 - [A rollup ignored a condition that the kernel could not apply](serving/rollup-ignores-residual-condition.md)
+- [LEAK-1: row filters showed hidden rows](serving/row-filters-and-source-types.md)
+- [QUERY-3: a saved `PIVOT` was stored as reading nothing](serving/saved-pivot-had-no-inputs.md)
+- [QUERY-2: a saved query took a removed column from its caller](serving/saved-query-took-an-outer-column.md)
 - [SEC-3: a series or a value outside the memory limit](serving/series-memory.md)
 - [`generate_series(min(id), max(id))` failed above 100,000 values](serving/series-of-one-input-row.md)
 - [`LIMIT` reads the whole of a large series (open)](serving/series-under-limit.md)
 - [A gateway served a dropped pipeline's rows under the next one's positions](serving/serving-node-survives-drop.md)
 - [STOP-37: a closed session left files, and TLS without its last message](serving/session-cleanup.md)
+- [QUERY-1: a query in DuckDB's dialect took a plain `numeric`, an enum or `citext` for text](serving/source-types-in-duckdb-queries.md)
+- [LEAK-4: the status tables showed a hidden view's name, and egress](serving/status-tables-showed-hidden-names.md)
 - [ANS-11: two time zone databases](serving/time-zone-rules.md)
 - [ANS-13: top rows omitted ties at zero](serving/top-rows-signed-zero.md)
 - [The typed planner added and removed errors, and a cast returned other digits](serving/typed-plan-errors.md)
@@ -378,6 +429,8 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 
 - [ROW-11 and LIMIT-5: objects and metadata were assumed to belong together](storage/absent-storage-directory.md)
 - [A backup that lacked only the last commits took readers back](storage/backup-of-the-last-commits.md) *(superseded in part)*
+- [DATA-20: a restored backup of the objects took reads back, and repeated version numbers](storage/backup-of-the-objects-repeats-versions.md)
+- [The documented backup of a pipeline with `extra_buckets` could not be restored](storage/backup-omits-extra-buckets.md)
 - [Restores after writes that had no copy](storage/catalogs-without-a-copy.md)
 - [A waiting two-phase commit stopped more than the commit](storage/commits-that-wait-for-a-store.md)
 - [A deleted directory of the local object store stopped views until a restart](storage/deleted-object-directory.md)
@@ -387,6 +440,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A lost object that only the exporter or a merge met started no rebuild](storage/lost-layer-in-export-or-merge.md)
 - [A lost object that only capture or a gateway met was never recovered](storage/lost-layer-outside-the-workers.md)
 - [An empty etcd or an unmounted volume started a second pipeline](storage/lost-pipeline-is-not-a-first-start.md)
+- [A snapshot of etcd that lacked only a capture's or an export's writes counted as current](storage/metadata-backup-without-a-later-commit.md)
 - [A flipped bit in the metadata file changed a stored plan](storage/metadata-file-without-checksums.md)
 - [A flipped bit in the metadata file's log rolled the pipeline back](storage/metadata-log-rollback.md) *(superseded in part)*
 - [Nodes that outlived the loss of etcd broke the next pipeline](storage/nodes-outlive-the-loss-of-etcd.md)
@@ -394,7 +448,10 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A paused process holds the metadata file's write lock (open)](storage/paused-writer-of-the-metadata-file.md)
 - [A view that was removed during an outage of the object store kept its objects](storage/removed-view-leaks-objects.md)
 - [The renewal of a lease confirmed a backup that lacked commits](storage/renewal-confirmed-a-backup.md)
+- [A replaced machine took reads back, and its `drop` destroyed the running pipeline](storage/replaced-machine-uses-the-objects.md)
 - [The detection of a restore failed queries during an outage, and missed the newest commits](storage/restore-detection-during-outages-and-stops.md) *(superseded in part)*
+- [Open: `crossfeed restore` ends every subscriber's resumption](storage/restore-ends-resumption.md)
+- [DATA-10, HANG-1: the restore of a running copy lost changes, crashed the coordinator, or failed](storage/restore-of-a-running-copy.md)
 - [A gateway continued its saved rows in the history of a restored backup](storage/restored-backup-repeats-manifest-names.md)
 - [Leads about restored, copied, dropped and lost storage](storage/restored-etcd-and-copied-pipelines.md)
 - [Restored metadata took readers back](storage/restored-metadata-starts-a-new-era.md) *(superseded in part)*
@@ -415,6 +472,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [Capture counted for `min-replicas-to-write`](valkey/capture-counts-for-min-replicas-to-write.md) *(superseded in part)*
 - [A Valkey cluster was refused while a slot was being imported](valkey/check-during-import.md)
 - [Capture assigned a Valkey stream to the wrong database](valkey/database-from-an-earlier-fork.md)
+- [DATA-22: a detached replica kept its primary's rows if its keys were written again](valkey/detached-replica-with-rewritten-keys.md)
 - [ROW-24 again: a detached replica with slots inherited a stored copy](valkey/detached-replica-with-slots.md)
 - [ROW-24: a detached replica inherited its primary's stored copy](valkey/detached-replica.md)
 - [ROW-25: a failed primary without slots was assumed to have no keys](valkey/failed-importer.md)
@@ -423,28 +481,40 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ANS-26: a replaced primary or a late replica looked `fresh`](valkey/fresh-without-evidence.md)
 - [Held Valkey writes were published just before a failover](valkey/held-writes-published-before-a-failover.md)
 - [An imported copy replaced a key that had changed its type](valkey/imported-copy-of-retyped-key.md)
+- [Capture does not follow a Valkey cluster's failover while the URL's first host is cut off from the bus](valkey/isolated-first-cluster-host.md)
 - [An isolated Sentinel was trusted](valkey/isolated-sentinel.md)
 - [STOP-22: a key on two nodes stopped a Valkey cluster's source](valkey/key-on-two-nodes.md)
+- [DATA-22: a late `HPERSIST` made a field NULL through a Redis replica's URL](valkey/late-hpersist-on-a-redis-replica.md)
 - [A late Valkey replica reverted rows after a failover that had lost nothing](valkey/late-replica-after-a-failover.md) *(superseded)*
 - [A late Valkey replica was scanned after a failover](valkey/late-replica-is-scanned-after-a-failover.md) *(superseded in part)*
 - [A Valkey migration could split a transaction](valkey/migration-splits-transaction.md)
 - [SEC-5: capture counted for `min-replicas-to-write`](valkey/min-replicas.md) *(superseded in part)*
+- [A Valkey view publishes the writes of a primary on a partition's minority side](valkey/minority-side-writes-were-published.md)
+- [Views stay on a Valkey cluster's former primary after a takeover, as `fresh`](valkey/missed-cluster-takeover.md)
 - [ROW-39: a module's command could change a key unseen](valkey/module-commands.md)
 - [The fix of ROW-29 left a stored key `-0.0` for good](valkey/negative-zero-upgrade.md)
+- [Versions lacked the keys that Redis's `CLUSTER MIGRATION` had moved](valkey/redis-atomic-migration-lost-rows.md)
 - [A reloaded view came from capture's copy of Valkey](valkey/reload-read-own-copy.md)
 - [ROW-7: a removed Valkey node was taken for the cluster](valkey/removed-seed-node.md)
 - [ROW-21: a repair of Valkey compared the view with capture's own copy](valkey/repair-read-own-copy.md)
 - [Repeated slot migrations with kills of capture](valkey/repeated-migrations.md)
 - [A Valkey replica that restarted from an older RDB reverted rows](valkey/replica-behind-the-position.md)
+- [A Valkey cluster's replica stays bypassed after it has caught up, and a failover removes served rows](valkey/replica-stayed-bypassed.md)
 - [STOP-21: resharding restarted a scan for each slot](valkey/reshard-rescans.md)
 - [A restarted Valkey replica was scanned while it was late](valkey/restarted-replica-is-scanned-while-late.md) *(superseded in part)*
 - [STOP-23: capture stayed on the old primary until a failover had ended](valkey/sentinel-old-address.md)
 - [The fix of ROW-9 ignored an edit of `sentinel_service`](valkey/sentinel-service-edit.md)
+- [Capture reads one Valkey cluster node for all primaries, and serves a third of the rows](valkey/shared-cluster-host-name.md)
 - [A slow Valkey replica reverted rows after 25 s](valkey/slow-replica-reverts-rows.md)
 - [ROW-9: a stale Sentinel sent capture back to the old primary](valkey/stale-sentinel.md)
+- [DATA-18: without Sentinel or a cluster, no Valkey replica was awaited](valkey/standalone-replicas-were-not-awaited.md)
+- [A Sentinel failover to a replica with `replica-announced no` removes served rows](valkey/unannounced-replica-was-not-awaited.md)
 - [The uncounted stream could crash Valkey](valkey/uncounted-stream-crashes-the-server.md)
+- [After a Valkey promotion behind one host name, capture stays on the former primary, and the view is `fresh`](valkey/url-moved-to-a-promoted-replica.md)
 - [`verify` rejected a right view after a `MIGRATE` had timed out](valkey/verify-after-migrate-timeout.md)
+- [`wait_for` returns without the caller's write just after a Sentinel failover](valkey/wait-for-after-a-sentinel-failover.md)
 - [`wait_for` returned before the write while a Valkey replica's lag was unknown](valkey/wait-for-returns-before-the-write.md)
+- [DATA-22: another attempt to keep capture out of `min-replicas-to-write`](valkey/write-quorum-without-acknowledgements.md)
 
 ## verify
 
@@ -479,6 +549,9 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ROW-29: equal float keys were in different ClickHouse buckets](warehouses/clickhouse-float-keys.md)
 - [ClickHouse row hashes were compared across different columns](warehouses/clickhouse-hash-inputs.md)
 - [ROW-36: a ClickHouse poll could reach a late replica](warehouses/clickhouse-late-replica.md)
+- [A pending ClickHouse mutation of one table stopped every view of the source](warehouses/clickhouse-pending-mutation-stopped-the-source.md)
+- [A ClickHouse pre-filter on a nullable enum lost rows](warehouses/clickhouse-prefilter-lost-enum-rows.md)
+- [A ClickHouse pre-filter served rows that `FINAL` had replaced](warehouses/clickhouse-prefilter-returned-replaced-rows.md)
 - [ClickHouse replicas passed as shards at the first start after an upgrade](warehouses/clickhouse-replicas-at-first-start.md)
 - [A ClickHouse table that changes back hides its change from a poll](warehouses/clickhouse-table-changes-back-first-attempt.md) *(superseded)*
 - [A ClickHouse table that changed back hid its change from a poll](warehouses/clickhouse-table-changes-back.md) *(superseded in part)*

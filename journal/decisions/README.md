@@ -26,7 +26,8 @@ Each has the problem, the options, their figures and the choice.
 - [Overlapping a backfill's steps, and the coordinator's cost for a version](cluster/overlapping-steps.md)
 - [Scheduled verification](cluster/scheduled-verification.md)
 - [Fan-outs in slices: apply the keys early, and replay the log once more](cluster/sliced-fan-outs.md)
-- [Slow nodes](cluster/slow-nodes.md)
+- [Slow nodes](cluster/slow-nodes.md) *(superseded in part)*
+- [An edited view and its readers are published in one commit](cluster/swapping-views-together.md)
 - [Tail latency](cluster/tail-latency.md)
 - [Takeovers, catch-up and restarts](cluster/takeovers.md)
 - [The fixed cost of a version](cluster/versions.md)
@@ -75,10 +76,12 @@ Each has the problem, the options, their figures and the choice.
 ## mysql
 
 - [MySQL: the backlog and the lag through a whole pipeline](mysql/backlog-and-lag.md)
-- [MySQL: layouts that hold from a known position, and repair for the rest](mysql/binlog-connector.md)
+- [MySQL: layouts that hold from a known position, and repair for the rest](mysql/binlog-connector.md) *(superseded in part)*
 - [MySQL: the servers' own collation weights](mysql/collation-weights.md)
+- [A MySQL log continues only where that is proven](mysql/continuity.md)
 - [MySQL: what a change costs](mysql/decoding-cost.md) *(superseded in part)*
 - [MySQL: pre-filters in scans and checksums](mysql/prefilters.md)
+- [DATA-18: a MySQL checkpoint waits for the replicas that the URL lists](mysql/replica-wait.md)
 - [MySQL: types and collations](mysql/types-and-collations.md) *(superseded in part)*
 
 ## operations
@@ -126,6 +129,7 @@ Each has the problem, the options, their figures and the choice.
 - [Closing the kernel's gaps](serving/kernel-gaps.md) *(superseded in part)*
 - [Distinct counts, quantiles and very many groups](serving/large-aggregates.md) *(superseded in part)*
 - [Maintained results and rollups](serving/maintained-results.md) *(superseded in part)*
+- [One memory budget for a serving node](serving/memory-budget.md)
 - [NumPy's sorts on Zen 4](serving/numpy-sorts.md)
 - [Layers inside `serving`](serving/package-layers.md)
 - [A PostgreSQL without rows in each gateway](serving/private-postgres.md)
@@ -141,7 +145,7 @@ Each has the problem, the options, their figures and the choice.
 - [SUBSCRIBE, and the change data feed](serving/subscriptions.md)
 - [The first groups of very many](serving/top-groups.md)
 - [Planning on the typed tree](serving/typed-plan.md)
-- [The writer's load: results, merges, checkpoints and memory](serving/writer-load.md)
+- [The writer's load: results, merges, checkpoints and memory](serving/writer-load.md) *(superseded in part)*
 
 ## storage
 
@@ -163,6 +167,7 @@ Each has the problem, the options, their figures and the choice.
 - [Figures of release 0.4.0](testing/figures-of-release-0-4.md)
 - [The brief at full size, on release 0.4.0](testing/full-size-run-of-release-0-4.md)
 - [The whole brief at full size](testing/full-size-run.md) *(superseded in part)*
+- [Histories with failovers, restores, wrong clocks and row filters](testing/histories-with-failovers-and-restores.md)
 - [Client histories under faults, after the fail-closed fixes](testing/history-after-the-fail-closed-fixes.md)
 - [The history checker](testing/history-checker.md) *(superseded in part)*
 - [The load generator](testing/load-generator.md)
