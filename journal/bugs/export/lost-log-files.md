@@ -1,6 +1,6 @@
 # A lost commit file silently took an export's readers back
 
-> Superseded in part by [stopped-copy-resumed-and-changed-bytes.md](stopped-copy-resumed-and-changed-bytes.md)
+> Superseded in part by [stopped-copy-resumed-and-changed-bytes.md](stopped-copy-resumed-and-changed-bytes.md) and [A damaged commit misled readers until the next interval](damaged-commit-until-the-next-interval.md)
 
 **Problem.** The exporter checked data files, but trusted `_delta_log` once it had written it. Without the newest commit, deltalake returned the previous
 version with no error. The next commit then left a hole, and reads failed until the next checkpoint, up to ten commits later. A commit that had lost only its last

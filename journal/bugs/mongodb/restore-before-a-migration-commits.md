@@ -1,5 +1,7 @@
 # A shard that was restored before its migration committed lost the chunk unnoticed
 
+> Superseded in part by [A restore was missed while a migration's donor was suspended](restore-while-a-donor-is-suspended.md)
+
 The recipient has confirmed its last write, and the config server is slow to commit. The recipient is restored, and capture reconnects. `config.chunks` does not have the migration
 yet, so the session passed its checks, and the commit then removed the documents from the collection without an event. A failpoint that delays `_configsvrCommitChunkMigration` showed it.
 

@@ -1,5 +1,7 @@
 # An upgraded view was fresh with the rows of an earlier release
 
+> Superseded in part by [Wrong rows of earlier releases survived an upgrade](wrong-values-survived-an-upgrade.md)
+
 A view whose plan may give wrong rows was `fresh` until its rebuild was published, and rows that an earlier connector had lost stayed
 lost until an operator ran `verify --repair`. With the compactor paused, the released program showed such a view without any message.
 

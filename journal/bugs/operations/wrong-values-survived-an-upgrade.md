@@ -14,6 +14,8 @@
 a file whose decimal has a smaller scale than its column and more integer digits. The cursor then records `has_checked_values`.
 The other Delta faults of 0.2.0 stopped a view or lowered its position, and leave no wrong row: a hole in the log is found at each session's start.
 
+The first version of that check let a missing file end the log, which failed the archives' tests, since they delete the data files. It now skips such a file.
+
 **Not covered.** A pre-filter of 0.2.0 on a column outside `null_on_error` may have skipped an error cell, so the view lacks a row for which it should have stopped. Covering that would read every pre-filtered Delta table again,
 since even a `BIGINT` can fail. Nor is a wrapped decimal found once its file has been rewritten.
 

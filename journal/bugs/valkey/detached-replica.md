@@ -1,5 +1,7 @@
 # ROW-24: a detached replica inherited its primary's stored copy
 
+> Superseded in part by [A detached replica kept its primary's rows if its keys were written again](detached-replica-with-rewritten-keys.md)
+
 The independent tester of the stores ran `CLUSTER REPLICATE NO ONE`, after which deleted keys stayed in the view. The
 replica flushes without logging that, and keeps the replication ID as `master_replid2`, by which it claimed the copy.
 
