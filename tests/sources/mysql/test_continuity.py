@@ -1,12 +1,17 @@
 """Neither a log that has been reset nor a copy of the server's disk counts as the captured log."""
 
 import shutil
+import zlib
 
 import msgspec
 import pytest
 
 from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.sources.mysql.log import layouts
+from crossfeed.sources.mysql.log.event_kernels import FORMAT_DESCRIPTION, ONE_EVENT, START_ENCRYPTION
+from crossfeed.sources.mysql.log.event_stream import HEADER, EventStream
+from crossfeed.sources.mysql.log.reader import Boundary, FileEnd
+from crossfeed.sources.mysql.server import BinlogPosition
 from crossfeed.testbed.proxy import Proxy
 from tests.sources.mysql.database import Database, build_server
 
@@ -110,3 +115,32 @@ def test_head_is_not_that_of_a_former_primary_that_stays_writable(database, repl
         replica.source.context.config.urls[0] = proxy.rewrite_url(database.url)  # The open connections stay.
         with pytest.raises(TransientError):
             replica.session.fetch_head()
+
+
+def test_repeated_header_of_an_encrypted_log_is_no_event_of_the_position(database, replica, monkeypatch):
+    """With `encrypt_binlog`, MariaDB sends this after the format. The test bed lacks the plugin for it."""
+    body = HEADER.pack(0, START_ENCRYPTION, 1, 40, 0, 0x80) + bytes(17)
+    header_event = body + zlib.crc32(body).to_bytes(4, "little")
+    read_event, pending = EventStream.read_event, {}
+
+    def read_encrypted_log(stream):
+        event = pending.pop(stream, None) or read_event(stream)
+        if HEADER.unpack_from(event)[1] == FORMAT_DESCRIPTION:
+            pending[stream] = header_event
+        return event
+
+    monkeypatch.setattr(EventStream, "read_event", read_encrypted_log)
+    replica.reopen()
+    replica.session._reader._scan_all(header_event, ONE_EVENT)  # As for a position that names no event.
+    database.assert_matches(replica)
+    database.execute("FLUSH BINARY LOGS")
+    insert_rows(database, [1])
+    database.assert_matches(replica)
+
+
+def test_file_beyond_4_gib_is_identified_by_its_time(replica):
+    checker, boundary = replica.session._continuity, replica.session._reader.boundary
+    end = Boundary(BinlogPosition(boundary.position.file_name, 5 << 30), boundary.file_created_at, 31, 1)
+    checker.check_progress(boundary, FileEnd(end, True))
+    with pytest.raises(LogGapError, match="was replaced"):
+        checker.check_progress(boundary, FileEnd(msgspec.structs.replace(end, file_created_at=1), True))

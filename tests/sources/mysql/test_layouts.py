@@ -1,13 +1,17 @@
 """Rows are never decoded with columns other than their table's, also if the log does not show the DDL."""
 
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pymysql
 import pytest
 
 from crossfeed.model.errors import LogGapError
-from crossfeed.sources.mysql.log import layouts
+from crossfeed.sources.mysql.log import layouts, storage_monitor
 from tests.sources.mysql.database import read_events
+from tests.waiting import wait_until
 
 pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
@@ -132,6 +136,7 @@ def test_generated_key_that_the_catalog_hides_does_not_move_columns(database):
 @pytest.mark.parametrize("restarts", [False, True])
 def test_unlogged_truncate_is_a_gap(database, monkeypatch, name, partitioning, statement, restarts):
     monkeypatch.setattr(layouts, "_SETTINGS_INTERVAL", 3600 if restarts else 0)
+    monkeypatch.setattr(storage_monitor, "_IDLE_TIME_RATIO", 0)
     database.execute(f"CREATE TABLE `{name}` (id int PRIMARY KEY) {partitioning}")
     with database.open_replica(name) as replica:
         replica.backfill()
@@ -152,6 +157,47 @@ def test_logged_rebuild_and_unlogged_truncate_of_another_table_are_no_gap(databa
     ):
         database.execute(*statements)
         database.assert_matches(replica)
+
+
+def test_ddl_that_waits_for_another_table_does_not_stop_the_log(database, replica, monkeypatch):
+    monkeypatch.setattr(layouts, "_SETTINGS_INTERVAL", 0)
+    database.execute("CREATE TABLE other (id int)")
+    waiting = "SELECT 1 FROM information_schema.processlist WHERE state LIKE 'Waiting for table metadata%'"
+    connect = partial(database.server.connect, database=database.name)
+    with ThreadPoolExecutor() as executor, connect() as migration, connect() as reader:
+        reader.query("BEGIN")
+        reader.query("SELECT * FROM other")
+        result = executor.submit(migration.query, "ALTER TABLE other ADD added int")
+        wait_until(lambda: database.query(waiting))
+        database.source.list_warnings()
+        replica.reopen()
+        database.execute(INSERTION)
+        database.assert_matches(replica)
+        reader.query("COMMIT")
+        result.result()
+
+
+def test_slow_scan_delays_no_commit_and_accepts_a_logged_truncate(database, replica, monkeypatch):
+    fetch_storage_ids = storage_monitor.fetch_storage_ids
+    has_started, may_continue = threading.Event(), threading.Event()
+
+    def fetch_after_delay(*arguments):
+        has_started.set()
+        may_continue.wait(120)
+        return fetch_storage_ids(*arguments)
+
+    monkeypatch.setattr(layouts, "_SETTINGS_INTERVAL", 0)
+    monkeypatch.setattr(storage_monitor, "_IDLE_TIME_RATIO", 0)
+    monkeypatch.setattr(storage_monitor, "fetch_storage_ids", fetch_after_delay)
+    replica.read_until(has_started.is_set)
+    database.execute(INSERTION)
+    database.assert_matches(replica)
+    database.execute("TRUNCATE items")
+    may_continue.set()
+    for _ in range(3):
+        has_started.clear()
+        replica.read_until(has_started.is_set)
+    database.assert_matches(replica)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only PROCESS shows InnoDB's table ids")

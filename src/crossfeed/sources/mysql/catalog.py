@@ -9,7 +9,13 @@ import msgspec
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.names import match_name
 from crossfeed.model.schema import Column, TableDescription, TableSchema
-from crossfeed.sources.mysql.connection import Connection, Context, quote_name, quote_text
+from crossfeed.sources.mysql.connection import (
+    SCAN_TIMEOUT_SECONDS,
+    Connection,
+    Context,
+    quote_name,
+    quote_text,
+)
 from crossfeed.sources.mysql.values.types import ColumnType, UnsupportedTypeError, resolve_type
 
 _NAME = r"`(?:[^`]|``)*`"
@@ -170,7 +176,8 @@ def fetch_storage_ids(connection: Connection, table_names: Collection[str]) -> d
     view_name = "innodb_sys_tables" if connection.server.is_mariadb else "innodb_tables"
     rows = connection.query(
         f"SELECT name, table_id FROM information_schema.{view_name} "
-        f"WHERE name REGEXP {quote_text('|'.join(patterns.values()) or '^$')} ORDER BY table_id"
+        f"WHERE name REGEXP {quote_text('|'.join(patterns.values()) or '^$')} ORDER BY table_id",
+        SCAN_TIMEOUT_SECONDS,
     )
     return {
         name: [table_id for path, table_id in rows if re.match(pattern, _decode_text(path))]

@@ -3,7 +3,6 @@
 from typing import NamedTuple
 
 from crossfeed.model.errors import ConfigError, ProblemList
-from crossfeed.sources.mysql.catalog import fetch_storage_ids
 from crossfeed.sources.mysql.connection import Connection
 
 OFFSET_BITS = 38
@@ -123,7 +122,7 @@ def list_warnings(connection: Connection) -> list[str]:
             "of the tables that those actions can change."
         )
     try:
-        fetch_storage_ids(connection, ())
+        connection.query("SELECT 1 FROM information_schema.innodb_cmp")  # It needs PROCESS, and is small.
     except ConfigError:
         warnings.append(
             "InnoDB's table ids cannot be read, so a TRUNCATE under sql_log_bin = 0 is not noticed. "

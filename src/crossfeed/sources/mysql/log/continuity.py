@@ -21,6 +21,7 @@ import msgspec
 
 from crossfeed.model.errors import LogGapError
 from crossfeed.sources.mysql.connection import Connection, ConnectionPool
+from crossfeed.sources.mysql.log.event_stream import FIRST_OFFSET
 from crossfeed.sources.mysql.log.gtids import fetch_replicated_gtids
 from crossfeed.sources.mysql.log.reader import Boundary, FileEnd, check_boundary
 from crossfeed.sources.mysql.server import BinlogPosition, fetch_head, fetch_settings, is_replica
@@ -101,6 +102,12 @@ class ContinuityChecker:
             self._highest_position = max(self._highest_position, position, key=lambda item: item.offset)
 
     def _check_boundary(self, boundary: Boundary, may_be_purged: bool) -> None:
+        if (
+            boundary.position.file_offset >> 32
+        ):  # No request can name it. The file's time identifies the file.
+            boundary = Boundary(
+                BinlogPosition(boundary.position.file_name, FIRST_OFFSET), boundary.file_created_at
+            )
         try:
             with self._pool.open_temporary_connection() as connection:
                 check_boundary(connection, boundary)

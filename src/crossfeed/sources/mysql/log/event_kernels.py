@@ -25,7 +25,7 @@ GTID, ANONYMOUS_GTID, XA_PREPARE, PARTIAL_UPDATE_ROWS, TRANSACTION_PAYLOAD, TAGG
     40,
     42,
 )
-MARIADB_GTID = 162
+MARIADB_GTID, START_ENCRYPTION = 162, 164
 
 NO_GROUP, STATEMENT_GROUP, TRANSACTION_GROUP = range(3)
 PACKETS, ONE_EVENT, EMBEDDED_EVENTS = range(3)
@@ -181,7 +181,9 @@ def scan_events(
         state.event_start, state.event_end = start, end
         next_offset = _read_integer(data, start + 13, 4)
         is_artificial = _read_integer(data, start + 17, 2) & _ARTIFICIAL_FLAG != 0
-        if kind in (FORMAT_DESCRIPTION, HEARTBEAT) or (kind == ROTATE and (is_artificial or not next_offset)):
+        if kind in (FORMAT_DESCRIPTION, START_ENCRYPTION, HEARTBEAT):
+            return AT_EVENT, index
+        if kind == ROTATE and (is_artificial or not next_offset):
             return AT_EVENT, index
         if framing != EMBEDDED_EVENTS:
             state.event_size, state.event_crc = 0 if is_artificial else size, _compute_crc(data, start, end)

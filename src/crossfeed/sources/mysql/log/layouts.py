@@ -4,14 +4,11 @@ DDL under `sql_log_bin = 0`, as in a rolling schema change, is not in the log. S
 compared with the catalog periodically, and before a checkpoint covers rows that they have decoded. A
 difference may also come from DDL that the log has not reached yet, so it counts only if it remains at the
 head of a reading.
-
-An unlogged `TRUNCATE` keeps the layout, but replaces InnoDB's ids of the table. Those are compared in the
-same way, but only periodically, since reading them scans the server's dictionary.
 """
 
 import math
 import time
-from collections.abc import Collection, Set
+from collections.abc import Set
 from typing import NamedTuple
 
 from crossfeed.model.errors import ConfigError, TableLockedError
@@ -20,11 +17,11 @@ from crossfeed.sources.mysql.catalog import (
     check_layout,
     fetch_columns,
     fetch_layout,
-    fetch_storage_ids,
     lock_definition,
 )
-from crossfeed.sources.mysql.connection import Connection, ConnectionPool
+from crossfeed.sources.mysql.connection import ConnectionPool
 from crossfeed.sources.mysql.log.statements import ADDED_COLUMN
+from crossfeed.sources.mysql.log.storage_monitor import StorageMonitor
 from crossfeed.sources.mysql.log.table_log import TableLog
 from crossfeed.sources.mysql.server import check_settings, fetch_head
 
@@ -33,11 +30,10 @@ _SETTINGS_INTERVAL = 10.0
 
 
 class _Reading(NamedTuple):
-    """A table at `head_offset`. A field is None if it cannot be read."""
+    """A table at `head_offset`. `layout` is None if it cannot be read."""
 
     head_offset: int
     layout: TableLayout | None
-    storage_ids: list[int] | None = None
 
 
 class LayoutLoader:
@@ -47,15 +43,14 @@ class LayoutLoader:
         self._pool, self._log = pool, log
         self._readings: dict[str, _Reading] = {}
         self._comparisons: dict[str, _Reading] = {}
-        self._storage_comparisons: dict[str, _Reading] = {}  # These hold no checkpoint back.
-        self._can_read_storage_ids = True
+        self._storage = StorageMonitor(pool, log)
         self._failed_at: dict[str, float] = {}
         self._settings_checked_at = -math.inf
         self._settings_problem = ""
 
     @property
     def next_offset(self) -> int | None:
-        pending = (*self._readings.values(), *self._comparisons.values(), *self._storage_comparisons.values())
+        pending = (*self._readings.values(), *self._comparisons.values())
         return min((item.head_offset for item in pending), default=None)
 
     @property
@@ -65,6 +60,7 @@ class LayoutLoader:
 
     def read_first_layouts(self) -> int:
         """Read those of new tables and new columns. Return the offset from which they are all in use."""
+        self._storage.wait_for_first_scan()
         self._check_settings()
         for name, table in self._log.tables.items():
             if layout := self._log.layouts.get(name):
@@ -90,11 +86,8 @@ class LayoutLoader:
             if reading.head_offset <= offset:
                 assert reading.layout
                 self._log.set_layout(name, reading.layout)
-                self._compare_storage_ids(name, reading)
                 del self._readings[name]
-        if self._can_read_storage_ids:
-            for name in self._log.layouts.keys() - self._log.storage_ids.keys():
-                self._start_storage_comparison(name)
+        self._storage.compare_ids(offset, _SETTINGS_INTERVAL)
 
     def _check_settings(self) -> None:
         """The new connection also shows whether the URL still leads to this server."""
@@ -116,11 +109,6 @@ class LayoutLoader:
                     name, f"{label} no longer logs the foreign key actions of table {name!r}"
                 )
         self.confirm_layouts(self._log.layouts.keys())
-        with self._pool.acquire() as connection:
-            actual_ids = self._fetch_storage_ids(connection, self._log.layouts)
-        for name, storage_ids in actual_ids.items():
-            if storage_ids != self._log.storage_ids.get(name):
-                self._start_storage_comparison(name)
         self._settings_checked_at = time.monotonic()
 
     def confirm_layouts(self, table_names: Set[str]) -> bool:
@@ -143,47 +131,16 @@ class LayoutLoader:
         self._comparisons[name] = reading
         return False
 
-    def _start_storage_comparison(self, name: str) -> None:
-        is_due = time.monotonic() - self._failed_at.get(name, -math.inf) > _RETRY_INTERVAL
-        if is_due and name not in self._storage_comparisons:
-            if (reading := self._try_reading(name)) and reading.storage_ids is not None:
-                self._storage_comparisons[name] = reading
-            else:
-                self._failed_at[name] = time.monotonic()
-
     def _complete_comparisons(self, offset: int) -> None:
         for name, reading in list(self._comparisons.items()):
             if reading.head_offset <= offset:
                 del self._comparisons[name]
                 if name in self._log.layouts and not self._has_columns(name, reading):
-                    self._log.remove_layout(name, self._describe_unlogged_ddl(name, "altered"))
-        for name, reading in list(self._storage_comparisons.items()):
-            if reading.head_offset <= offset:
-                del self._storage_comparisons[name]
-                self._compare_storage_ids(name, reading)
+                    self._log.remove_layout(name, self._log.describe_unlogged_ddl(name, "altered"))
 
     def _has_columns(self, name: str, reading: _Reading) -> bool:
         actual = reading.layout
         return actual is not None and self._log.layouts[name].has_columns(actual.columns, actual.primary_key)
-
-    def _compare_storage_ids(self, name: str, reading: _Reading) -> None:
-        if reading.storage_ids is not None and name in self._log.layouts:
-            if self._log.storage_ids.get(name, reading.storage_ids) != reading.storage_ids:
-                self._log.gaps[name] = self._describe_unlogged_ddl(name, "truncated or rebuilt")
-            self._log.storage_ids[name] = reading.storage_ids
-
-    def _describe_unlogged_ddl(self, name: str, participle: str) -> str:
-        cause = f"was {participle} by DDL that is not in the binary log (sql_log_bin)"
-        return f"{self._pool.context.label}: table {name!r} {cause}"
-
-    def _fetch_storage_ids(self, connection: Connection, names: Collection[str]) -> dict[str, list[int]]:
-        try:
-            storage_ids = fetch_storage_ids(connection, names)
-        except ConfigError:
-            self._can_read_storage_ids = False
-            return {}
-        self._can_read_storage_ids = True
-        return storage_ids
 
     def _try_reading(self, name: str) -> _Reading | None:
         """Return None while the table is locked."""
@@ -198,8 +155,7 @@ class LayoutLoader:
     def _fetch_reading(self, name: str) -> _Reading:
         with self._pool.acquire() as connection, lock_definition(connection, name):
             layout = fetch_layout(connection, name, self._settings.logs_cascades)
-            storage_ids = self._fetch_storage_ids(connection, [name]).get(name)
-            return _Reading(fetch_head(connection).offset, layout, storage_ids)
+            return _Reading(fetch_head(connection).offset, layout)
 
     def _read_layout(self, name: str) -> None:
         if self._settings_problem:

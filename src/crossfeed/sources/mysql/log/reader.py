@@ -121,6 +121,8 @@ class BinlogReader:
         is_same_file = start.file_created_at in (0, self._file_created_at)
         if start.event_size and is_same_file:
             event = self._stream.read_event()
+            if HEADER.unpack_from(event)[1] == events.START_ENCRYPTION:
+                event = self._stream.read_event()
             is_same_file = zlib.crc32(event[: len(event) - self._state.checksum_size]) == start.event_crc
         if not is_same_file:
             raise LogGapError(
@@ -229,6 +231,8 @@ class BinlogReader:
             self._rotate(body[8:].decode(), next_offset == 0 or bool(flags & _ARTIFICIAL_FLAG))
         elif kind == events.FORMAT_DESCRIPTION:
             self._read_format(event)
+            self._skip_to(next_offset)
+        elif kind == events.START_ENCRYPTION:  # MariaDB repeats it with the format, with no offset.
             self._skip_to(next_offset)
         elif kind == events.HEARTBEAT:
             if body.decode(errors="replace") == self._file_name and state.group == events.NO_GROUP:

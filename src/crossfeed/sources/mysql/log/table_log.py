@@ -61,6 +61,7 @@ class TableLog:
     Attributes:
         problems: Why each table that has no layout cannot be read.
         storage_ids: The results of `fetch_storage_ids` that no logged statement has outdated.
+        rebuilt_names: The tables whose ids may have been outdated like that. The caller clears it.
         gaps: The causes of the gaps in committed groups. The caller removes those that it reports.
         committed_xids: The XA transactions among those groups. The caller removes them too.
     """
@@ -72,6 +73,7 @@ class TableLog:
         self.layouts = {name: item for name, item in states.layouts.items() if name in self.tables}
         self.problems = {name: item for name, item in states.problems.items() if name in self.tables}
         self.storage_ids = {name: item for name, item in states.storage_ids.items() if name in self.layouts}
+        self.rebuilt_names: set[str] = set()
         self.gaps: dict[str, str] = {}
         self.committed_xids: set[str] = set()
         self.byte_count = 0
@@ -116,8 +118,17 @@ class TableLog:
         if self.layouts.pop(name, None):
             self.gaps[name] = problem
         self.problems[name] = problem
-        self.storage_ids.pop(name, None)
+        self._forget_storage_ids(name)
         self._omit_from_prepared(name)
+
+    def set_storage_ids(self, name: str, storage_ids: list[int]) -> None:
+        if self.storage_ids.get(name, storage_ids) != storage_ids and name in self.layouts:
+            self.gaps[name] = self.describe_unlogged_ddl(name, "truncated or rebuilt")
+        self.storage_ids[name] = storage_ids
+
+    def describe_unlogged_ddl(self, name: str, participle: str) -> str:
+        cause = f"was {participle} by DDL that is not in the binary log (sql_log_bin)"
+        return f"{self._context.label}: table {name!r} {cause}"
 
     def add_rows(self, rows: RowEvents) -> None:
         self._open_rows.append(rows)
@@ -142,9 +153,10 @@ class TableLog:
                 self.add_gap(cause, [name])
 
     def add_statement(self, statement: Statement) -> None:
+        for name in self.tables:
+            if name not in self.layouts or may_rebuild_table(statement, name):
+                self._forget_storage_ids(name)
         for name, layout in list(self.layouts.items()):
-            if may_rebuild_table(statement, name):
-                self.storage_ids.pop(name, None)
             effect = find_effect(statement, self._database, name, layout)
             if effect == Effect.TRUNCATED:
                 empty = self.tables[name].arrow_schema.empty_table()
@@ -216,6 +228,10 @@ class TableLog:
         else:
             self.layouts[name] = layout
             self._omit_from_prepared(name)
+
+    def _forget_storage_ids(self, name: str) -> None:
+        self.storage_ids.pop(name, None)
+        self.rebuilt_names.add(name)
 
     def _omit_from_prepared(self, name: str) -> None:
         for xid, item in self._prepared.items():
