@@ -60,6 +60,25 @@ def test_rewritten_file_is_a_gap(warehouse, tmp_path, keys, is_added_again):
         )
 
 
+@pytest.mark.parametrize("is_rewritten", [True, False])
+def test_new_manifest_does_not_hide_a_rewritten_file(warehouse, tmp_path, is_rewritten):
+    table, paths = warehouse.create_table(), [tmp_path / f"{key}.parquet" for key in (1, 2)]
+    for key, path in enumerate(paths, 1):
+        pq.write_table(build_items([key], 10), path)
+    table.add_files(list(map(str, paths)))
+    with warehouse.open_replica() as replica:
+        replica.backfill()
+        if is_rewritten:
+            pq.write_table(build_items([1], 20), paths[0])
+            os.utime(paths[0], (paths[0].stat().st_mtime + 1,) * 2)
+        table.delete("id = 2")
+        if is_rewritten:
+            assert_repaired(replica, "1.parquet", "amount", {1: 20})
+        else:
+            replica.catch_up()
+            assert list_rows(replica, "amount") == {1: 10}
+
+
 def test_import_and_removal_of_a_file_are_no_gap(warehouse, tmp_path):
     table = warehouse.create_table()
     table.append(build_items([1]))

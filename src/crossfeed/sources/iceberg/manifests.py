@@ -1,5 +1,6 @@
 """The files of a snapshot, and which delete files apply to a data file. The rules are the specification's."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
@@ -17,6 +18,7 @@ from crossfeed.sources.lake.parquet import READ_THREAD_COUNT
 from crossfeed.sources.lake.pruning import ColumnStatistics
 
 FILE_PATH_FIELD_ID = 2147483546
+_UNIQUE_NAME_PATTERN = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}[^/]*$")
 _BOUNDED_TYPES = (types.IntegerType, types.LongType, types.StringType)
 _VERSION_3_NAMES = ("referenced_data_file", "content_offset", "content_size_in_bytes")
 _VERSION_3_INDEXES = [
@@ -122,28 +124,38 @@ class FileSet:
         return {field_id for file in self.delete_files for field_id in file.record.equality_ids or ()}
 
 
+def is_reusable_path(path: str) -> bool:
+    return not _UNIQUE_NAME_PATTERN.search(path)
+
+
 def find_rewritten_path(table: CatalogTable, old: FileSet, new: FileSet) -> str | None:
     """Return the path of a file of `old` that may no longer have the rows which it had then.
 
     The specification calls files immutable, but a job that imports its own files may reuse their paths. It
     rewrites one and adds it again, in one commit or in two. Such a table has a name mapping.
+
+    A rewritten file is newer than its manifest. That is tested when the file leaves the manifest, also for
+    another one, whose time would hide the rewrite.
     """
     old_files = {file: file for file in (*old.data_files.values(), *old.delete_files)}
-    added_paths = set()
+    added_paths, moved_files = set(), []
     for file in (*new.data_files.values(), *new.delete_files):
         if file in old_files and _get_sizes(old_files[file]) == _get_sizes(file):
-            del old_files[file]
+            old_file = old_files.pop(file)
+            if old_file.manifest_path != file.manifest_path:
+                moved_files.append(old_file)
         else:
             added_paths.add(file.path)
     if reused_paths := added_paths & {file.path for file in old_files}:
         return min(reused_paths)
     if not table.metadata.name_mapping():
         return None
-    paths = list({path for file in old_files for path in (file.path, file.manifest_path)})
+    files = [*old_files, *(file for file in moved_files if is_reusable_path(file.path))]
+    paths = list({path for file in files for path in (file.path, file.manifest_path)})
     times = dict(
         zip(paths, map_in_threads(table.fetch_modification_time, paths, READ_THREAD_COUNT), strict=True)
     )
-    return next((file.path for file in old_files if times[file.path] > times[file.manifest_path]), None)
+    return next((file.path for file in files if times[file.path] > times[file.manifest_path]), None)
 
 
 def _get_sizes(file: ContentFile) -> tuple[int, int]:

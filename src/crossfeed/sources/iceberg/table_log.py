@@ -2,7 +2,6 @@
 
 import ast
 import functools
-import re
 from collections.abc import Iterator
 
 import msgspec
@@ -14,12 +13,10 @@ from crossfeed.model.errors import ConfigError, DataError
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.iceberg.catalog import CatalogTable, MissingFileError
 from crossfeed.sources.iceberg.files import FileReader, RowCountError
-from crossfeed.sources.iceberg.manifests import FileSet, find_rewritten_path
+from crossfeed.sources.iceberg.manifests import FileSet, find_rewritten_path, is_reusable_path
 from crossfeed.sources.iceberg.schema import NameMapping, build_name_mapping
 from crossfeed.sources.lake.consolidation import KeySource, check_all_keys, consolidate_feed
 from crossfeed.sources.warehouse import check_column_types
-
-_UNIQUE_NAME_PATTERN = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}[^/]*$")
 
 
 class TableCursor(msgspec.Struct, frozen=True):
@@ -192,5 +189,5 @@ def _may_have_imported_values(source: CatalogTable, files: FileSet) -> bool:
         for spec in metadata.partition_specs
         for field in spec.fields
     )
-    has_reusable_path = not all(map(_UNIQUE_NAME_PATTERN.search, files.data_files))
+    has_reusable_path = any(map(is_reusable_path, files.data_files))
     return bool(metadata.name_mapping()) or has_nested_partition or has_reusable_path
