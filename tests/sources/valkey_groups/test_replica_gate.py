@@ -117,6 +117,25 @@ def test_other_replica_is_awaited_if_the_url_leads_to_a_replica(group, tmp_path)
             assert (2,) in replica.rows["tiers"]
 
 
+@pytest.mark.parametrize("group", ["standalone"], indirect=True)
+def test_each_replica_behind_one_address_is_awaited(group, tmp_path):
+    with build_server(tmp_path / "c") as sibling:
+        run_commands(connect(sibling), f"CONFIG SET replica-announce-port {group.standby.port}")
+        run_commands(connect(sibling), f"REPLICAOF 127.0.0.1 {group.primary.port}")
+        wait_until(lambda: connect(sibling).exists("tier:1"))
+        with start_replica(group.url) as replica:
+            replica.catch_up()
+            disconnect_standby(group)
+            run_commands(connect(group.primary), "HSET tier:2 points 2; WAIT 1 0")
+            read_until_wait(replica, f"(2):{group.standby.port} to acknowledge")
+            for _ in range(20):
+                replica.read_batch()
+            assert (2,) not in replica.rows["tiers"]
+            connect(group.standby).config_set("masterauth", "")
+            replica.catch_up()
+            assert (2,) in replica.rows["tiers"]
+
+
 @pytest.mark.parametrize("group", ["sentinel", "standalone"], indirect=True)
 def test_unlisted_replica_is_awaited_after_it_has_disconnected(group):
     run_commands(connect(group.standby), "CONFIG SET replica-announced no")

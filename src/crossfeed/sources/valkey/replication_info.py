@@ -3,6 +3,7 @@
 import math
 import re
 import time
+from collections import Counter
 from collections.abc import Mapping
 from contextlib import ExitStack, closing, suppress
 
@@ -30,9 +31,17 @@ def count_replicas(info: Mapping[str, str], max_lag_seconds: int) -> int:
 
 
 def parse_replica_offsets(info: Mapping[str, str]) -> dict[Address, int]:
-    """Return the offset that each connected real replica has acknowledged."""
+    """Return the offset that each connected real replica has acknowledged.
+
+    Behind NAT or a proxy, several can have one address. Those are numbered, from the furthest one.
+    """
     matches = _REPLICA_OFFSET_PATTERN.findall("\n".join(info.values()))
-    return {Address(host, int(port)): int(offset) for host, port, offset in matches}
+    offsets, counts = {}, Counter[tuple[str, str]]()
+    for host, port, offset in sorted(matches, key=lambda match: -int(match[2])):
+        counts[host, port] += 1
+        suffix = f" ({counts[host, port]})" if counts[host, port] > 1 else ""
+        offsets[Address(host + suffix, int(port))] = int(offset)
+    return offsets
 
 
 def _has_previous_log(info: Mapping[str, str]) -> bool:
