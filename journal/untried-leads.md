@@ -41,3 +41,7 @@ From the independent testers and the developers. Each is a suspicion from readin
 - **Sharded MongoDB.** `_select_server` keeps a router that answers `hello` and cannot reach the shards. One run of a DDL fuzzer was `stale` in 75 of 248 samples, which was not examined.
 - **ClickHouse.** `FINAL` of a `SummingMergeTree` returned `[1]` for one array of a nested `Map`, and `[1,5]` when both were read. A mutation that is served on the fly and then killed.
   An `ALIAS` column that throws. Which releases between 26.1 and 26.12 prune wrongly. The test server once closed a connection during a fuzzer's run on 26.1. A real server, with replicated tables.
+- **Waits for replicas.** A PostgreSQL standby that stays 10 to 25 s late keeps every view `lagging`, and no setting exempts it. A backup tool with its own `application_name` and a reserved slot may be awaited.
+  A role that may not read `pg_stat_activity` may now fail at the first probe. A Valkey URL that leads to a replica keeps its primary's last `INFO` once that stops answering.
+- **MySQL and Iceberg.** After a repair of the whole source, both servers of a pair are unseen origins, so every later failover may cost another. A position between the format and the encryption event of a MariaDB file.
+  A rewritten Iceberg file with a UUID in its name whose manifest is replaced, or one that keeps its modification time. The requests for a rewritten manifest of thousands of imported files.

@@ -49,6 +49,7 @@ def wait_until_sent(database, head):
     [
         ("orders", ADD_CHILD),
         ("orders", "ALTER TABLE spare INHERIT orders"),
+        ("orders", "TRUNCATE spare; ANALYZE orders; ALTER TABLE spare INHERIT orders"),
         ("former_parent", ADD_CHILD.replace("orders", "former_parent")),
         ("orders", "ALTER TABLE orders ALTER doubled SET EXPRESSION AS (id * 3)"),
         ("parts", "ALTER TABLE parts_0 ALTER doubled SET EXPRESSION AS (id * 3)"),
@@ -103,6 +104,17 @@ def test_catalog_is_read_again_after_the_wait_for_a_commit(database, role, monke
         "ALTER TABLE orders ADD COLUMN other int",
         "ANALYZE orders; GRANT SELECT ON orders TO PUBLIC",
         "CREATE INDEX ON orders (doubled)",
+        "TRUNCATE orders, spare; INSERT INTO orders VALUES (2); ANALYZE orders",
+        "DROP TABLE spare; TRUNCATE parts_0",
+        *(
+            pytest.param(
+                statement, marks=pytest.mark.xfail(strict=True, reason="its locks are those of harmful DDL")
+            )
+            for statement in (
+                "TRUNCATE orders; CREATE TEMP TABLE staging (id int); ANALYZE orders",
+                "TRUNCATE parts_0; CREATE TEMP TABLE staging (id int); DROP TABLE staging",
+            )
+        ),
     ],
 )
 def test_open_harmless_ddl_holds_no_table(database, role, monkeypatch, statement):

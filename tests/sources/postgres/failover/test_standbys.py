@@ -1,6 +1,7 @@
 """The URL's other hosts: the wait for their flush, and the lag while one of them may be the primary."""
 
 import contextlib
+import functools
 import math
 import subprocess
 import tempfile
@@ -424,6 +425,38 @@ def test_head_is_sufficient_only_while_no_host_can_have_been_promoted(pair, monk
             assert not replica.session.is_head_sufficient()
         else:
             wait_until(replica.session.is_head_sufficient)
+
+
+@pytest.mark.parametrize("has_slot", [True, False])
+def test_head_is_insufficient_once_the_only_host_leads_to_the_promoted_standby(
+    unlisted_pair, monkeypatch, has_slot
+):
+    """As after a change in DNS, the established connections stay on the former primary."""
+    pair, probe_server = unlisted_pair, primary_monitor.probe_server
+    if not has_slot:
+        remove_standby_slot(pair)
+    monkeypatch.setattr(primary_monitor, "_PROBE_INTERVAL_SECONDS", 600)
+    with pair.replicate() as replica, Database(pair.standby_server.url) as standby:
+        standby.execute("SELECT pg_promote()")
+        streams = "SELECT count(*) FROM pg_stat_replication WHERE application_name = 'walreceiver'"
+        wait_until(lambda: not pair.primary.fetch_value(streams))
+        assert replica.session.is_head_sufficient()
+        monkeypatch.setattr(
+            primary_monitor, "probe_server", functools.partial(probe_server, port=pair.standby_server.port)
+        )
+        assert not replica.session.is_head_sufficient()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the next probe of the URL shows it")
+def test_head_is_insufficient_while_the_promoted_standby_seems_connected(unlisted_pair, monkeypatch):
+    pair = unlisted_pair
+    monkeypatch.setattr(primary_monitor, "_PROBE_INTERVAL_SECONDS", 600)
+    with pair.replicate() as replica:
+        pair.replication_proxy.cut("blackhole")
+        pair.standby.execute("SELECT pg_promote()")
+        probe_server = functools.partial(primary_monitor.probe_server, port=pair.standby_server.port)
+        monkeypatch.setattr(primary_monitor, "probe_server", probe_server)
+        assert not replica.session.is_head_sufficient()
 
 
 def test_cascading_standby_is_not_recognized_by_a_slot_of_the_primary(pair, tmp_path):

@@ -90,6 +90,8 @@ class PrimaryMonitor:
 
     def rule_out_promotion(self) -> bool:
         """Return whether each of the URL's other hosts was still a standby after this call began."""
+        if not self.hosts:
+            return self._confirm_single_host()
         hosts = self.list_other_hosts()
         if hosts and (not self.has_probed.is_set() or self._other_address or self.describe_unknown_lag()):
             return False
@@ -112,6 +114,15 @@ class PrimaryMonitor:
             f"{self._pool.context.label}: the lag is unknown, because {names} in the URL neither answers nor "
             "streams from the connected primary, and may have been promoted"
         )
+
+    def _confirm_single_host(self) -> bool:
+        """A standby that no longer streams may have been promoted, and the host name may lead to it."""
+        if self.reported.max_streaming_count:
+            with self._pool.acquire_reserved() as connection:
+                self.reported.fetch_flush_lsns(connection)
+            if self.reported.is_standby_missing:
+                self._probe_address({})
+        return not self._other_address
 
     def _probe_periodically(self) -> None:
         while not self._pool.cancelled.is_set():

@@ -9,6 +9,7 @@ counts once it has reported one inside a segment.
 """
 
 import threading
+import time
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
@@ -41,6 +42,7 @@ _OTHER_CLIENT_NAMES = [
     "barman_streaming_backup",
     "walproposer",
 ]
+_MISSING_STANDBY_SECONDS = 300.0
 
 
 class Sender(NamedTuple):
@@ -76,11 +78,18 @@ def list_standby_warnings(connection: Connection, other_host_count: int) -> list
 
 
 class ReportedStandbys:
-    """Any thread may call the methods. `states` is an earlier session's `get_states`."""
+    """Any thread may call the methods. `states` is an earlier session's `get_states`.
+
+    Attributes:
+        max_streaming_count: The most standbys that have recently streamed, with or without a known progress.
+        is_standby_missing: Whether fewer streamed at the last `fetch_flush_lsns`.
+    """
 
     def __init__(self, states: Mapping[str, StandbyState]) -> None:
         self._standbys = {name: Standby(name, state) for name, state in states.items()}
         self._lock = threading.Lock()
+        self.max_streaming_count, self.is_standby_missing = 0, False
+        self._complete_at = time.monotonic()
 
     def list_standbys(self, excluded_slot_names: Collection[str]) -> list[Standby]:
         standbys = self._standbys.values()
@@ -93,6 +102,7 @@ class ReportedStandbys:
         """Also add new standbys, and forget dropped slots and the skipped standbys that have left."""
         with self._lock:
             senders = fetch_senders(connection)
+            self._count_streaming_standbys(senders.values())
             standbys = {
                 name: item
                 for name, item in self._standbys.items()
@@ -104,3 +114,9 @@ class ReportedStandbys:
                     standbys[name].slot_name = sender.slot_name
             self._standbys = standbys
         return {item: senders[name].flush_lsn if name in senders else None for name, item in standbys.items()}
+
+    def _count_streaming_standbys(self, senders: Collection[Sender]) -> None:
+        count, now = sum(item.is_streaming_standby for item in senders), time.monotonic()
+        if count >= self.max_streaming_count or now - self._complete_at > _MISSING_STANDBY_SECONDS:
+            self.max_streaming_count, self._complete_at = count, now
+        self.is_standby_missing = count < self.max_streaming_count
