@@ -4,12 +4,14 @@ import itertools
 
 import pytest
 
+from crossfeed.catalog.reconciliation import store_catalog
+from crossfeed.config.loader import load_config
 from crossfeed.model.errors import ConfigError
 from crossfeed.monitoring.report import BuildStatus
 from crossfeed.monitoring.sampler import add_unreported_views
 from crossfeed.storage.records import ShardId
 from tests.catalog.support import StoredCatalog, build_create_statement, build_drop_statement
-from tests.cli.support import execute_sql
+from tests.cli.support import execute_sql, write_config
 
 pytestmark = pytest.mark.integration
 
@@ -106,3 +108,24 @@ def test_drop_and_create_in_one_batch_are_no_edit(catalog):
     catalog.execute_statements(build_drop_statement("west_orders"), build_staging_statement("west", "amount"))
     assert catalog.read_catalog().last_dropped_builds == {"west_orders": build}
     assert catalog.read_catalog().definitions[-1].drop_count == 1
+
+
+def test_invalid_edit_of_an_unserved_view_is_refused_although_its_reader_is_broken(catalog):
+    def apply_views(**staging_sql):
+        views = "".join(
+            f'[views.{name}]\nserved = false\nsql = "{sql}"\n' for name, sql in staging_sql.items()
+        )
+        mart = {"mart": "SELECT e.total + w.total AS total FROM e JOIN w USING (id)"}
+        path = write_config(catalog.directory, catalog.sources, VIEWS | mart)
+        path.write_text(f"{path.read_text()}\n{views}")
+        store_catalog(load_config(path), catalog.storage)
+
+    west_sql = "SELECT id, amount AS total FROM west.orders"
+    apply_views(e="SELECT id, amount AS total FROM east.orders", w=west_sql)
+    for url in catalog.sources.values():
+        execute_sql(url, "ALTER TABLE orders RENAME amount TO cents")
+    apply_views(e="SELECT id, cents AS total FROM east.orders", w=west_sql)
+    assert "amount" in catalog.read_catalog().planning_errors["mart"]
+    for views in ({"e": "SELECT id, cent AS total FROM east.orders"}, {"e": "SELEC id"}, {}):
+        with pytest.raises(ConfigError, match='"e"'):
+            apply_views(**views, w=west_sql)

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from crossfeed.catalog.digests import find_reconfigured_mirrors, find_sql_digest
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError
+from crossfeed.planner.references import list_views
 from crossfeed.storage.records import Catalog
 
 
@@ -24,7 +25,7 @@ def is_caused_by_change(
     """Return whether the change from `previous` to `config` is the cause of the view's planning `error`.
 
     `catalog` was planned from `previous`, which is None if no definitions are stored. `check_view` raises if
-    the view cannot be planned in a configuration.
+    a view cannot be planned in a configuration. That error is raised for an edited input that is not served.
     """
     builds = [item for item in catalog.list_active_builds() if item.name == name][-1:]
     digest = find_sql_digest(config, name)
@@ -35,9 +36,13 @@ def is_caused_by_change(
     if name not in previous.served_views:
         return True
     has_same_sql = is_built or (digest is not None and digest == find_sql_digest(previous, name))
-    old, new = previous.views[name], config.views[name]
-    if not has_same_sql and (old.sql, old.dialect) != (new.sql, new.dialect):
+    if not has_same_sql and _is_edited(name, previous, config):
         return True
+    if digest is None and find_sql_digest(previous, name):  # An input is removed, or cannot be parsed.
+        return True
+    for input_name in list_views(name, config.view_sql) if digest and not has_same_sql else ():
+        if input_name not in config.served_views and _is_edited(input_name, previous, config):
+            check_view(config, input_name)  # It has no build whose own plan would refuse it.
     if name in catalog.planning_errors:
         return False
     if is_reconfigured and not any(find_reconfigured_mirrors(previous, item) for item in builds):
@@ -49,3 +54,8 @@ def is_caused_by_change(
     except ConfigError:
         return not isinstance(error, ConfigError)
     return True
+
+
+def _is_edited(name: str, previous: Config, config: Config) -> bool:
+    old, new = previous.views.get(name), config.views[name]
+    return old is None or (old.sql, old.dialect) != (new.sql, new.dialect)

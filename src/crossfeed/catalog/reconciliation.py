@@ -17,7 +17,7 @@ from crossfeed.catalog.digests import (
     find_reconfigured_mirrors,
 )
 from crossfeed.catalog.groups import assign_groups, is_in_configured_group
-from crossfeed.catalog.input_digests import assign_input_digests
+from crossfeed.catalog.input_digests import assign_input_digests, has_reloaded_input, mark_reloaded_inputs
 from crossfeed.catalog.isolated_builds import isolate_successor
 from crossfeed.catalog.origins import add_origin_builds, choose_origins
 from crossfeed.catalog.outdated_plans import (
@@ -48,7 +48,7 @@ from crossfeed.model.schema import TableDescription, TableProfile
 from crossfeed.planner.access import add_reductions
 from crossfeed.planner.cost_model import can_shrink_mirrors
 from crossfeed.planner.plan_cost import is_worth_rebuilding
-from crossfeed.planner.planner import plan_view
+from crossfeed.planner.planner import check_view_binds, plan_view
 from crossfeed.planner.references import find_references
 from crossfeed.storage.definition_records import (
     DefinitionRequest,
@@ -91,7 +91,8 @@ class _Reconciliation:
         self._definitions = []
         self._outdated_builds: set[int] = set()
         self._loaded_mirrors = set(filter(stored.is_published, stored.mirror_records))
-        for definition in assign_input_digests(stored.catalog.list_builds(), previous or config):
+        builds = assign_input_digests(stored.catalog.list_builds(), previous or config)
+        for definition in assign_input_digests(builds, config):
             is_loaded_mirror = definition.build in self._loaded_mirrors
             for mirror in () if is_loaded_mirror else find_reconfigured_mirrors(config, definition):
                 cause = f"the configuration of table {mirror.table.label} has changed"
@@ -141,6 +142,9 @@ class _Reconciliation:
         self._plan_missing_builds()
         self.find_added_columns(self._list_related_views())
         self._plan_missing_builds()
+        if reloaded := self._added.keys() & self._stored.catalog.reloaded_views:
+            self._definitions = [mark_reloaded_inputs(d, reloaded, self._config) for d in self._definitions]
+            self._plan_missing_builds()
         # A new plan has the current schemas, which must not be mixed with older ones in one log.
         for shard_id in sorted({*blocked_shards, *merge_tables(self._added.values())}):
             if any(item.get_captured_mirrors(shard_id) for item in self._definitions):
@@ -271,7 +275,7 @@ class _Reconciliation:
     def _is_current(self, definition: ViewDefinition) -> bool:
         if definition.sql_digest != self._sql_digests.get(definition.name):
             return False
-        if definition.is_frozen or definition.is_removed:
+        if definition.is_frozen or definition.is_removed or has_reloaded_input(definition):
             return False
         if definition.is_isolated and self._stored.is_published(definition.build):
             return False
@@ -302,7 +306,8 @@ class _Reconciliation:
     def _add_build(self, definition: ViewDefinition) -> None:
         self._sources.check_prerequisites([definition])
         definition = isolate_successor(definition, self._definitions)
-        definition = assign_min_scan_builds(self._config, definition, self._definitions, self._stored.catalog)
+        builds = [*self._definitions, *self._added.values()]
+        definition = assign_min_scan_builds(self._config, definition, builds, self._stored.catalog)
         definition = add_origin_builds(self._config, definition, self._definitions, self._stored)
         self._added[definition.name] = estimate_build(self._config, definition, self._sources)
         self._next_build += 1
@@ -337,7 +342,10 @@ class _Reconciliation:
         """Raise `error` instead if it refuses the change of the definitions."""
 
         def check_view(config: Config, view_name: str) -> None:
-            self._sources.check_prerequisites([plan_build(config, view_name, 0, self._sources)])
+            if view_name in config.served_views:
+                self._sources.check_prerequisites([plan_build(config, view_name, 0, self._sources)])
+            else:
+                check_view_binds(view_name, config.view_sql, self._sources.describe_table)
 
         if is_caused_by_change(name, error, self._config, self._previous, self._stored.catalog, check_view):
             raise error

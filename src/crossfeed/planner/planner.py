@@ -65,6 +65,13 @@ def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: Descr
     return msgspec.structs.replace(plan, enum_dependencies=dependencies)
 
 
+def check_view_binds(view_name: str, view_sql: Mapping[str, str], describe_table: DescribeTable) -> None:
+    """Raise like `plan_view`, but only for what also keeps other views from reading `view_name`."""
+    view_sql = translate_views(view_name, view_sql, describe_table)
+    with closing(Sandbox()) as sandbox:
+        Binder(parse_views(view_name, view_sql, sandbox), describe_table, sandbox).bind_view(view_name)
+
+
 def create_binder(
     queries: Mapping[str, Node], view_sql: Mapping[str, str], describe_table: DescribeTable, sandbox: Sandbox
 ) -> Binder:

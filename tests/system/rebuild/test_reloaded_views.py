@@ -78,3 +78,19 @@ def test_reload_that_release_0_4_has_undone_is_corrected_at_the_first_start(shop
     shop.pipeline.wait_for(lambda: read_fresh_amount() == [(20,)])
     forget_minimums(None)
     assert shop.pipeline.wait_for(read_fresh_amount) == [(21,)]
+
+
+def test_rollup_is_published_together_with_its_reloaded_input(shop):
+    sql = "SELECT (SELECT sum(amount) FROM sales), (TABLE total)"
+    shop.execute(
+        "CREATE TABLE sold (id int PRIMARY KEY, amount int); INSERT INTO sold VALUES (1, 10), (2, 20)"
+    )
+    views = {"total": "SELECT sum(amount) AS amount FROM sales", "sales": "SELECT id, amount FROM shop.sold"}
+    shop.set_views(**shop.views, **views)
+    assert shop.pipeline.wait_for(lambda: shop.pipeline.query(sql)) == [(30, 30)]
+    shop.execute(UNLOGGED_SQL.format("sold"))
+    shop.pipeline.stop()
+    shop.pipeline.run_command("drop", "--view", "sales", "--yes")
+    shop.pipeline.start()
+    fresh_sql = f"{sql} FROM crossfeed.views WHERE view_name = 'total' AND status = 'fresh'"
+    assert shop.pipeline.wait_for(lambda: shop.pipeline.query(fresh_sql)) == [(31, 31)]

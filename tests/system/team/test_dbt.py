@@ -75,6 +75,8 @@ def test_seed_is_refused_instead_of_cut_to_the_length_of_its_type(shop, tmp_path
         "long_varying": ("CHARACTER VARYING (3)", "USA1"),
         "long_char": ("char", "US"),
         "long_element": ("varchar(3)[]", '"{USA,""US,A""}"'),
+        "short_bits": ("bit(3)", "1"),
+        "exact_bits": ("bit(3)", "001"),
         "exact_varchar": ("varchar(3)", "ÜSA"),
         "exact_unbounded": ("varchar", "USA1"),
         "exact_element": ("varchar(3)[]", '"{USA,NULL}"'),
@@ -85,6 +87,6 @@ def test_seed_is_refused_instead_of_cut_to_the_length_of_its_type(shop, tmp_path
     entries = [{"name": name, "config": {"column_types": {"code": seeds[name][0]}}} for name in seeds]
     (project / "seeds/lengths.yml").write_text(json.dumps({"version": 2, "seeds": entries}))
     output = run_dbt(shop, project, "seed", "--select", *seeds, exit_code=1)
-    assert "PASS=3 WARN=0 ERROR=4" in output and "value too long for type varchar(3)" in output
+    assert "PASS=4 WARN=0 ERROR=5" in output and "value too long for type varchar(3)" in output
     with shop.connect("analyst") as analyst:
         assert analyst.execute("TABLE exact_varchar").fetchall() == [("ÜSA",)]

@@ -64,3 +64,21 @@ def test_transaction_and_cursor_keep_the_definition_of_their_first_use(shop):
         engineer.execute(definition.format(7))
         analyst.execute("COMMIT")
         assert analyst.execute("TABLE report").fetchall() == [(7,)]
+
+
+def test_whole_row_is_not_taken_for_a_column_of_the_calling_query(shop):
+    caller_sql = "SELECT (SELECT count(*) FROM {}) FROM (SELECT NULL::int AS sale) AS caller"
+    queries = [
+        caller_sql.format("complete"),
+        caller_sql.format("complete a JOIN complete b USING (id)"),
+        caller_sql.format("counted"),
+        f"WITH sales AS (SELECT 1) {caller_sql.format('complete')}",
+        f"WITH RECURSIVE sales AS (SELECT 1) {caller_sql.format('complete')}",
+        "SELECT count(*) FROM (SELECT NULL::int AS sale) AS caller, LATERAL (TABLE complete) AS saved",
+    ]
+    with shop.connect("engineer") as engineer:
+        engineer.execute(
+            "CREATE VIEW complete AS SELECT id FROM (SELECT id FROM sales) sale WHERE sale IS NOT NULL"
+        )
+        engineer.execute("CREATE VIEW counted AS SELECT id FROM complete")
+        assert [engineer.execute(sql).fetchone()[0] for sql in queries] == [3000] * len(queries)

@@ -1,6 +1,6 @@
 """Replaces each saved query in a client's query by its text, so the caller's rights and filters apply."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import cache, lru_cache
 
 from crossfeed.config.sql_views import SqlView, SqlViews
@@ -56,14 +56,18 @@ def expand_saved_queries(
     login: Login,
     dialect: str,
     bodies: dict[str, list[Token]],
+    reads_whole_row: Callable[[list[Token]], bool],
     is_nested: bool = False,
 ) -> list[Token]:
     """In a nested query, each view's name gets its schema, so that no CTE of the caller can shadow it.
 
     `bodies` receives each used query's text, after those that it reads. Each must also bind by itself: as a
-    subquery, it would take a column that its own tables lack from the caller.
+    subquery, it would take a column that its own tables lack from the caller. PostgreSQL also prefers a
+    caller's column to a table's whole row, so a query for which `reads_whole_row` is true becomes a top-level
+    CTE.
     """
     expanded: list[Token] = []
+    ctes: list[Token] = []
     end = 0
     for table in list_table_names([token.text for token in tokens], dialect == "duckdb"):
         if table.view_name is None:
@@ -82,15 +86,29 @@ def expand_saved_queries(
             expanded[-1:] = _tokenize_text("SELECT * FROM")
         elif dialect == "duckdb" and expanded[-1].keyword in DESCRIBE_KEYWORDS:
             expanded += _tokenize_text("FROM")
-        body = expand_saved_queries(_tokenize_text(views[name].sql), views, login, dialect, bodies, True)
+        body = expand_saved_queries(
+            _tokenize_text(views[name].sql), views, login, dialect, bodies, reads_whole_row, True
+        )
         bodies[name] = body
+        if reads_whole_row(body):
+            cte_name = quote_identifier(f"saved query {table.start}")
+            ctes += [*_tokenize_text(f", {cte_name} AS NOT MATERIALIZED ("), *body, *_tokenize_text(")")]
+            body = _tokenize_text(f"SELECT * FROM {cte_name}")
         alias = "" if table.has_alias else quote_identifier(name)
         expanded += [*_tokenize_text("("), *body, *_tokenize_text(f") {alias}")]
-        if len(expanded) > MAX_TOKEN_COUNT:
+        if len(expanded) + len(ctes) > MAX_TOKEN_COUNT:
             message = f"with its saved queries, the query has more than {MAX_TOKEN_COUNT} tokens"
             raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, message, "materialize some of them")
         end = table.end
-    return expanded + tokens[end:] if expanded else tokens
+    tokens = expanded + tokens[end:] if expanded else tokens
+    return _prepend_ctes(tokens, ctes[1:]) if ctes else tokens
+
+
+def _prepend_ctes(tokens: list[Token], ctes: list[Token]) -> list[Token]:
+    if tokens[0].keyword != "with":
+        return [*_tokenize_text("WITH"), *ctes, *tokens]
+    start = 2 if tokens[1].keyword == "recursive" else 1
+    return [*tokens[:start], *ctes, *_tokenize_text(","), *tokens[start:]]
 
 
 def _check_use(name: str, view: SqlView, login: Login, dialect: str) -> None:

@@ -14,9 +14,11 @@ from crossfeed.serving.definitions.saved_queries import expand_saved_queries, fi
 from crossfeed.serving.definitions.service import RefreshDefinitions
 from crossfeed.serving.errors import SqlError, SqlState, limit_nesting
 from crossfeed.serving.sessions.view_changes import apply_view_change
+from crossfeed.serving.sql.analysis.node_text import has_whole_row_reference
 from crossfeed.serving.sql.commands import Query
 from crossfeed.serving.sql.definition_syntax import DefineView
 from crossfeed.serving.sql.lexer import Token, join_tokens
+from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.settings import SessionSettings
 from crossfeed.serving.sql.syntax import VIEW_SCHEMA
 from crossfeed.serving.sql.system_catalog import STATUS_SCHEMA
@@ -38,8 +40,10 @@ class SessionDefinitions:
         cancellation: Cancellation,
         confirm_version: Callable[[SnapshotScope], object],
         list_view_names: Callable[[Query], set[str]],
+        analyze_query: Callable[[Query], Analysis | None],
     ) -> None:
         self._list_view_names = list_view_names
+        self._analyze_query = analyze_query
         self._pinned_views: SqlViews = {}
         self._context = context
         self._login = login
@@ -103,10 +107,15 @@ class SessionDefinitions:
             self._ask_writer(RefreshDefinitions())
 
     def _expand_query(self, query: Query, reads_rows: bool) -> Query:
+        def reads_whole_row(tokens: list[Token]) -> bool:
+            body = Query(tokens, literal_settings=query.literal_settings)
+            analysis = self._analyze_query(body) if dialect != "duckdb" else None
+            return analysis is not None and has_whole_row_reference(analysis.tree_text)
+
         views, dialect = {**self._context.definitions.sql_views, **self._pinned_views}, self._settings.dialect
         bodies: dict[str, list[Token]] = {}
         with limit_nesting():
-            tokens = expand_saved_queries(query.tokens, views, self._login, dialect, bodies)
+            tokens = expand_saved_queries(query.tokens, views, self._login, dialect, bodies, reads_whole_row)
         if bodies and reads_rows:
             self._pinned_views = {name: view for name, view in views.items() if not view.is_materialized}
         return replace(query, tokens=tokens, saved_queries=bodies) if bodies else query

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sessions.compiler import DuckDbQuery
+from crossfeed.serving.sql.analysis.node_text import has_whole_row_reference
 from crossfeed.serving.sql.commands import Query
 from crossfeed.serving.sql.lexer import TokenKind, join_tokens
 from crossfeed.serving.wire import pg_types
@@ -12,7 +13,6 @@ from crossfeed.serving.wire.chunks import expand_format_flags
 from crossfeed.serving.wire.pg_types import ResultColumn
 
 _INTERVAL_TYPE_PATTERN = re.compile(r":\w*type\s+118[67]\s")
-_WHOLE_ROW_PATTERN = re.compile(r":varattno\s+0\s")
 # Every function or operator that calls the output function of an argument of any type.
 _OUTPUT_CALL_PATTERN = re.compile(r"\|\||json|xml|concat|format|array_to_string|quote_", re.IGNORECASE)
 
@@ -27,7 +27,7 @@ def check_interval_output(
     if compiled.binding and not has_text:
         tree_text = compiled.binding.shape.analysis.tree_text
         has_interval = _INTERVAL_TYPE_PATTERN.search(tree_text) or (
-            _WHOLE_ROW_PATTERN.search(tree_text)
+            has_whole_row_reference(tree_text)
             and any("INTERVAL" in item.type for _, items in compiled.view_columns for item in items)
         )
         names = join_tokens(token for token in query.tokens if token.kind is not TokenKind.STRING)

@@ -69,7 +69,13 @@ class SnapshotReader:
             context, transaction, self._compiler, self.front_end, cancellation, write_warning
         )
         self.definitions = SessionDefinitions(
-            context, login, settings, cancellation, transaction.confirm_version, self._list_view_names
+            context,
+            login,
+            settings,
+            cancellation,
+            transaction.confirm_version,
+            self._list_view_names,
+            self._compiler.analyze_query,
         )
         self._bound_columns: dict[str, tuple[Column, ...]] = {}
         self._bound_queries: dict[tuple[str, str], list[Token]] = {}  # By dialect and name.

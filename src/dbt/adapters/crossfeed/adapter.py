@@ -67,15 +67,23 @@ class CrossfeedAdapter(PostgresAdapter):
 
 
 def _check_lengths(column_name: str, type_name: str, values: list[object]) -> None:
-    """An INSERT refuses what exceeds a type's length by more than spaces, whereas a cast cuts it."""
+    """An INSERT refuses what exceeds a type's length by more than spaces, whereas a cast cuts it.
+
+    It also refuses a shorter bit string, which a cast pads with zeros.
+    """
     match = _BOUNDED_TYPE_PATTERN.fullmatch(type_name.strip())
-    if not match or not (match["length"] or type_name.strip().lower().split("[")[0] in _SINGLE_LENGTH_TYPES):
+    base_name = re.split(r"[(\[]|\barray\b", type_name.lower())[0].strip()
+    if not match or not (match["length"] or base_name in _SINGLE_LENGTH_TYPES):
         return
     max_length = int(match["length"] or 1)
     for text in (str(value) for value in values if value is not None):
         elements = _split_array(text) if match["array"] else [text]
         if any(len(element.rstrip(" ")) > max_length for element in elements):
             raise DbtRuntimeError(f"value too long for type {type_name} in column {column_name}: {text!r}")
+        if base_name == "bit" and any(len(element) < max_length for element in elements):
+            raise DbtRuntimeError(
+                f"bit string does not match type {type_name} in column {column_name}: {text!r}"
+            )
 
 
 def _split_array(text: str) -> list[str]:

@@ -34,6 +34,10 @@ def parse_node_text(text: str) -> RawNode:
     return items[0]
 
 
+def has_whole_row_reference(text: str) -> bool:
+    return bool(re.search(r":varattno\s+0\s", text))
+
+
 def find_table_oids(text: str) -> frozenset[int]:
     """Return the OIDs of the tables that a query reads. A space in a name is escaped, so none matches."""
     return frozenset(map(int, re.findall(r":rtekind\s0\s:relid\s(\d+)", text)))
