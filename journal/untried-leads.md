@@ -28,7 +28,10 @@ From the independent testers and the developers. Each is a suspicion from readin
   A MySQL primary that is loaded again from a dump and keeps its binary log. `wait_for('clock')` after a step back of under 30 s. At a first start, `clock` compares its time with no source.
   A gateway that outlives a restore may write subscription records to the new metadata. A view showed a connection error for 20 s after capture had recovered. A restarted sharded gateway omitted views from
   `crossfeed.shards` for 2 s. Lags of up to 77 s after restores and chained faults, on overloaded cores.
-- **Saved queries and filters.** A saved query's whole-row reference, such as `count(c)`, may bind to a caller's column `c`. A view that is granted to a user during its edit shows its old rows.
+- **Saved queries and filters.** A view that is granted to a user during its edit shows its old rows. One user name with different filters on two gateways has one stored grant.
+  A filter that moves into the SQL in the same restart as the upgrade from 0.4.0 has no stored grant. While `dbt --full-refresh` has dropped a filtered view, its user's other views may be denied.
+- **Catalog.** While a broken view's source was silent, an edit of another view took 31 s, probably behind the retries of its plan. One view that cannot be planned fails `crossfeed explain` for all.
+  A view that is dropped and created again after a reload may take an older mirror. A rollup keeps its wrong row if release 0.4.0 reloaded its input. Exports of a reader that an edit leaves behind.
 - **Backups.** An old etcd that returns with its nodes, or a replaced machine that was only cut off. `drop` in a `cp -a` copy of the directory may take the running pipeline's slot.
   A backup target that is never pruned mixes the branches of two restores. `reloaded_views` is cleared at the first plan, so an edit during a reload may copy a wrong mirror.
   `drop --view` of a file's view that a statement's view reads. The loss of the extra bucket that has the marker. A rolling upgrade with an old standby coordinator.
