@@ -134,3 +134,14 @@ def test_check_opens_a_replication_connection_and_warns_of_unlimited_wal(tmp_pat
             execute_sql(server.url, "ALTER SYSTEM SET max_slot_wal_keep_size = '1GB'")
             execute_sql(server.url, "SELECT pg_reload_conf()")
             pipeline.wait_for(lambda: "Warning" not in pipeline.run_command("check"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every column with a source type is wrapped")
+def test_unread_array_of_an_enum_does_not_refuse_a_view(tmp_path, create_database):
+    execute_sql(
+        url := create_database(), "CREATE TYPE tag AS ENUM ('gift'); ALTER TABLE orders ADD tags tag[]"
+    )
+    config_path = write_config(tmp_path, {"erp": url}, {"ids": "SELECT id FROM erp.orders"})
+    config_path.write_text(f'{config_path.read_text()}dialect = "postgres"\n')
+    result = run_command("explain", config_path)
+    assert result.returncode == 0, result.stdout

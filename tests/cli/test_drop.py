@@ -10,6 +10,7 @@ from crossfeed.storage.etcd import EtcdMetadataStore
 from crossfeed.storage.metadata_store import ABSENT
 from crossfeed.storage.pipeline_storage import open_existing_storage, open_storage
 from crossfeed.storage.s3 import S3ObjectStore
+from crossfeed.storage.verification_record import VERIFICATION_KEY
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.servers import EtcdCluster, MinioServer
 from crossfeed.testbed.servers.ports import PortReservation
@@ -91,6 +92,7 @@ def test_drop_of_cluster_keeps_other_pipelines_keys_and_objects(tmp_path, create
             finally:
                 coordinator.kill()
 
+        metadata.commit_transaction({}, {VERIFICATION_KEY: b""})
         result = run_command("drop", config_path, "--yes", "--abandon-source", "east")
         assert result.returncode == 0, result.stdout
         [name, _] = list_replication_objects(url)

@@ -10,6 +10,7 @@ import pytest
 from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.local_steps import run_local_step
+from crossfeed.engine.operators.unnest import UnnestOperator
 from crossfeed.engine.step import Step
 from crossfeed.model.changes import Changes
 from crossfeed.model.partitions import ALL_PARTITIONS
@@ -149,3 +150,36 @@ def test_memory_does_not_follow_the_rows_of_a_running_sum():
         run_step(np.ones(50_000, np.int64))
         run_step([2])
     assert sum(sizes) >= 100_000 and max(sizes) < 10_000
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="batches are sized by input rows or a mean size"
+)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT a.id, b.note || a.id AS note FROM db.a JOIN db.b ON a.k = b.k",
+        "SELECT note, unnest(range(size)) AS number FROM db.b",
+    ],
+    ids=["skewed join", "unnest"],
+)
+def test_one_large_value_in_many_rows_is_processed_in_batches(sql, monkeypatch):
+    def record_size(delta):
+        sizes.append(delta.inserted.nbytes)
+        return delta
+
+    def run_step(number, name, **columns):
+        schemas = {item.name: item.table.arrow_schema for item in plan.mirrors if item.table.name == name}
+        rows = {(key, 0): pa.table(columns).select(item.names).cast(item) for key, item in schemas.items()}
+        changes = {channel: Changes.from_rows(item) for channel, item in rows.items()}
+        step = Step(10**6 * number, False, True, memory_limit=memory_limit)
+        run_local_step([dataflow], step, changes, write_delta=lambda _, delta: record_size(delta))
+
+    columns, compute_delta = "id BIGINT; k BIGINT; note VARCHAR; size BIGINT", UnnestOperator.compute_delta
+    monkeypatch.setattr(UnnestOperator, "compute_delta", lambda *items: record_size(compute_delta(*items)))
+    plan = plan_sql(sql, [build_table(f"db.{name}", columns, 1000) for name in "ab"])
+    dataflow, sizes, memory_limit = Dataflow([plan], [ALL_PARTITIONS], 0), [], 2 << 20
+    run_step(1, "b", id=range(5000), k=range(5000), note=[""] * 5000, size=[0] * 5000)
+    run_step(2, "a", id=range(2000), k=[0] * 2000)
+    run_step(3, "b", id=[0], k=[0], note=["x" * 20_000], size=[2000])
+    assert max(sizes) <= 3 * memory_limit

@@ -10,6 +10,7 @@ from playwright.sync_api import expect
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.config.monitoring import MonitoringConfig
+from crossfeed.model.query_statistics import QueryReport, ShapeReport
 from crossfeed.monitoring.monitor import HistoryPoint
 from crossfeed.monitoring.report import BuildStatus, PipelineStatus, ShardPosition
 from crossfeed.monitoring.server import bind_server
@@ -93,3 +94,12 @@ def test_standby_is_live_but_reports_no_views(server):
 @pytest.mark.parametrize(("host", "expected"), [("localhost:1", 200), ("[::1]:1", 200), ("other.test", 403)])
 def test_loopback_endpoint_needs_a_loopback_host_header(server, host, expected):
     assert urllib3.request("GET", server.url, headers={"Host": host}).status == expected
+
+
+def test_long_query_does_not_hide_its_figures(server, page, monkeypatch):
+    shape = ShapeReport(1, "SELECT " + "customer_id, " * 40 + "1", 5, 1.0, 1.0, 0)
+    status = replace(CountingMonitor().status, queries={"gateway": QueryReport(shapes=(shape,))})
+    monkeypatch.setattr(CountingMonitor, "status", status)
+    page.goto(server.url)
+    table = page.locator("section", has_text="Costliest queries").locator(".scroll")
+    assert table.evaluate("element => element.scrollWidth - element.clientWidth") == 0

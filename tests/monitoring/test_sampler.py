@@ -69,3 +69,15 @@ def test_rebuild_of_an_edited_view_is_healthy_and_repeats_no_series():
     assert len({line.rpartition(" ")[0] for line in lines}) == len(lines)
     assert 'crossfeed_view_state{state="fresh",view="ids"} 1.0' in lines
     assert 'crossfeed_backfill_progress_ratio{view="ids"} 0.5' in lines
+
+
+def test_blocked_edit_is_not_reported_as_a_stop_of_the_served_view():
+    published = describe_build(create_published_record(100), None, 100)
+    rebuild = describe_build(replace(RECORD, build=2), "cause", 100)
+    problems = PipelineStatus("id", 100, True, (published, rebuild)).list_problems()
+    assert problems == ["view 'ids' cannot be rebuilt: cause"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a coordinator that is starting")
+def test_applied_file_without_views_leaves_nothing_to_wait_for():
+    assert PipelineStatus("id", 100, True, (), definitions_revision=1).list_problems() == []

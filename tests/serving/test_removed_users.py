@@ -8,8 +8,10 @@ import pytest
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.serving.errors import FatalSqlError
+from crossfeed.serving.sessions.server import SessionServer
 from crossfeed.serving.wire.protocol import ClientSocket
 from crossfeed.serving.wire.startup import Authenticator
+from tests.serving.gateway import Gateway
 
 
 def test_nobody_logs_in_after_the_last_user_is_removed():
@@ -22,3 +24,20 @@ def test_nobody_logs_in_after_the_last_user_is_removed():
         executor.submit(psycopg.connect, url)
         with listener.accept()[0] as client, pytest.raises(FatalSqlError, match="password authentication"):
             authenticator.accept_client(ClientSocket(client))
+
+
+@pytest.mark.integration
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no analyzer is ever removed")
+def test_postgres_of_a_replaced_views_list_is_stopped(tmp_path, monkeypatch):
+    def create_server(*arguments):
+        servers.append(SessionServer(*arguments))
+        return servers[0]
+
+    servers = []
+    monkeypatch.setattr("tests.serving.gateway.SessionServer", create_server)
+    with Gateway(tmp_path, users={"ann": {"password": "x"}}) as gateway:
+        for name in ("orders", "rates"):
+            servers[0].set_users(GatewayConfig(users={"ann": {"password": "x", "views": [name]}}).users)
+            with gateway.connect(user="ann", password="x") as connection:
+                connection.execute("SELECT count(*) FROM pg_class")
+        assert len(gateway.context.analyzers.list_servers()) == 2

@@ -7,10 +7,12 @@ from unittest.mock import Mock
 
 import pytest
 
+from crossfeed.cli.apply import apply_config
 from crossfeed.cluster.capture.retention import find_garbage
 from crossfeed.cluster.runtime.recovery import recover_if_outdated
 from crossfeed.config.pipeline import METADATA_FILE_NAME
-from crossfeed.model.errors import FencedError, TransientError
+from crossfeed.model.errors import CrossfeedError, FencedError, TransientError
+from crossfeed.storage.definition_records import read_request_state
 from crossfeed.storage.history import (
     GENERATIONS_PER_ERA,
     HISTORY_KEY,
@@ -232,3 +234,22 @@ def test_surviving_coordinator_confirms_only_a_backup_with_its_last_commit(
         guard.check_pipeline()
     with pytest.raises(OutdatedMetadataError):  # Further commits would raise the record past the lost one.
         metadata.commit_transaction({}, {"views/builds/1": b""})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the recovery deletes the stored request")
+def test_apply_on_restored_metadata_is_refused_or_kept(tmp_path, monkeypatch):
+    monkeypatch.setattr("crossfeed.cluster.runtime.recovery.LEASE_DURATION", 0)
+    monkeypatch.setattr("crossfeed.cli.apply._COORDINATOR_TIMEOUT", 0)
+    monkeypatch.setattr("crossfeed.cli.apply.check_config", lambda *_: None)
+    check_marker(storage := open_storage(config := load_storage_config(tmp_path, "data")))
+    store_record(metadata := TwoPhaseMetadataStore(storage, "fence", 1), CATALOG_KEY, Catalog(next_build=2))
+    with (
+        closing(sqlite3.connect(config.local_directory / METADATA_FILE_NAME)) as database,
+        closing(sqlite3.connect(":memory:")) as backup,
+    ):
+        database.backup(backup)
+        store_record(metadata, CATALOG_KEY, Catalog(next_build=3))
+        backup.backup(database)
+    with suppress(CrossfeedError):
+        apply_config(config, False, 3600)
+        assert read_request_state(recover_if_outdated(open_storage(config)).metadata)[0]

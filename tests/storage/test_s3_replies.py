@@ -3,6 +3,7 @@
 import itertools
 import threading
 import time
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -80,3 +81,26 @@ def test_barriers_can_be_turned_off(server):
         "a", b"1"
     )
     assert {path for path, _ in server.requests} == {"/bucket/a"}
+
+
+class SlowHandler(BaseHTTPRequestHandler):
+    """Sends 20 bytes a second, until the request is repeated."""
+
+    def do_GET(self):
+        self.server.requests.append(self.path)
+        self.send_response(200)
+        self.send_header("ETag", '"1"')
+        self.send_header("Last-Modified", self.date_time_string())
+        self.send_header("Content-Length", "300")
+        self.end_headers()
+        with suppress(ConnectionError):
+            for _ in range(300):
+                self.wfile.write(b"x")
+                time.sleep(0.05 if len(self.server.requests) == 1 else 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="received bytes do not count as progress")
+def test_read_that_receives_bytes_is_not_repeated_on_the_same_link(server):
+    server.RequestHandlerClass = SlowHandler
+    assert len(S3ObjectStore("s3://bucket", OPTIONS | {"endpoint": server.endpoint}).get("a")) == 300
+    assert len(server.requests) == 1

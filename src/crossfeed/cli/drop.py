@@ -70,6 +70,7 @@ from crossfeed.storage.records import (
 from crossfeed.storage.serving_records import SERVING_PREFIX
 from crossfeed.storage.subscription_records import SUBSCRIPTION_PREFIX
 from crossfeed.storage.two_phase_store import TwoPhaseMetadataStore
+from crossfeed.storage.verification_record import VERIFICATION_KEY
 
 _STARTED_DROP_NAME = "drop-started"  # Identifies a lost pipeline once its reachable slots are gone.
 # Another pipeline's metadata.prefix may be below this one's, so only these keys are deleted.
@@ -90,6 +91,7 @@ _SINGLE_KEYS = (
     SETTINGS_CHECK_KEY,
     STATUS_KEY,
     UPGRADE_REPAIRS_KEY,
+    VERIFICATION_KEY,
 )
 _LOCAL_FILE_PATTERN = re.compile(
     r"metadata\.sqlite3(-wal|-shm|-revision)?|(run|gateway(-\d+)?|query-\d+)\.lock"

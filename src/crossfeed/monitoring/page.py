@@ -90,7 +90,8 @@ def _add_table(parent: Element, table: TextTable) -> None:
     for row in table.rows:
         row_element = _add(element, "tr")
         for header, text in zip(table.headers, row, strict=True):
-            _add(row_element, "td", text, {"Status": f"state {text}", "View": "name"}.get(header, ""))
+            css_classes = {"Status": f"state {text}", "View": "name", "Query": "name"}
+            _add(row_element, "td", text, css_classes.get(header, ""))
     if table.title == "Sources":
         _add(section, "p", BYTES_NOTE, "note")
 

@@ -165,7 +165,12 @@ class PipelineStatus(msgspec.Struct, frozen=True):
         ]
         for view in self.views:
             if view.error:
-                state = "has stopped" if view.name in published_names else "is not built yet"
+                if view.version is not None:
+                    state = "has stopped"
+                elif view.name in published_names:
+                    state = "cannot be rebuilt"
+                else:
+                    state = "is not built yet"
                 problems.append(f"view {view.name!r} {state}: {view.error}")
             elif view.name not in published_names:
                 problems.append(f"view {view.name!r} is {view.state}")

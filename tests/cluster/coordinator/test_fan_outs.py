@@ -139,3 +139,49 @@ def test_repair_replaces_the_slices_of_its_shard():
     group.start_slices()
     record = phases.request_repairs(group.record, RATES, {ShardId("warehouse", 0): Gap("cause")})
     assert record.mirror_sets[RATES].previewed_sequences == {ShardId("warehouse", 1).key: 5}
+
+
+@pytest.mark.parametrize(
+    "sliced_count",
+    [
+        1,
+        pytest.param(
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a slicing starts before its reader is live"
+            ),
+        ),
+    ],
+)
+def test_reader_of_tables_that_keep_changing_becomes_live(sliced_count):
+    """The second table's changes begin during the slices of the first."""
+    group, taxes = Group(), 5
+    mirror, stage = (
+        replace(MIRRORS[RATES], name="taxes"),
+        replace(PLAN.view, inputs=(*PLAN.view.inputs, "taxes")),
+    )
+    plan = replace(PLAN, mirrors=(*PLAN.mirrors, mirror), stages=(*PLAN.stages[:-1], stage))
+    reader = replace(DEFINITIONS[READER], plan=plan, imports=DEFINITIONS[READER].imports | {"taxes": taxes})
+    definitions = DEFINITIONS | {
+        READER: reader,
+        taxes: ViewDefinition("", taxes, "", (), Plan((mirror,), ())),
+    }
+    group.slicer.set_definitions(definitions)
+    mirror_set = replace(group.record.mirror_sets[RATES], build=taxes, cursors=create_cursors("tax", 0, 0))
+    record = phases.set_mirror_sets(group.record, mirror_set)
+    are_live = []
+    for attempt in range(400):
+        schedules = {}
+        for build, source in [(RATES, "warehouse"), (taxes, "tax")][: sliced_count if attempt > 30 else 1]:
+            cursors = create_cursors(source, attempt + 1, attempt + 1)
+            advanced = replace(record.mirror_sets[build], cursors=cursors)
+            schedules[build] = Schedule(group.create_schedule(RATES).steps, advanced)
+        limits = group.slicer.slice_schedules(record, schedules, 256 << 20, 2)
+        if limits.max_joined_row_count == StepLimits().max_joined_row_count:  # A limited step fails.
+            group.slicer.record_step()
+            mirror_sets = [phases.finish_schedule(item.record, False) for item in schedules.values()]
+            record = phases.advance_outputs(
+                record, phases.set_mirror_sets(record, *mirror_sets), definitions, {}
+            )
+            are_live.append(isinstance(record.outputs[READER], Live))
+    assert any(are_live) and not all(are_live)

@@ -1,6 +1,8 @@
 """Concurrent merges and garbage collection, with a real directory and real connections to compactors."""
 
 import asyncio
+import math
+import threading
 
 import msgspec
 import pytest
@@ -16,7 +18,7 @@ from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.storage.encoding import Extent
-from crossfeed.storage.group_record import NO_STORED_VIEW
+from crossfeed.storage.group_record import NO_STORED_VIEW, Live
 from crossfeed.storage.layers import Piece, PieceKind
 from crossfeed.storage.manifest import read_added_layers, read_manifest
 from crossfeed.storage.metadata_store import ABSENT, SqliteMetadataStore
@@ -31,6 +33,7 @@ from crossfeed.storage.records import (
     get_view_key,
     read_view_snapshot,
 )
+from crossfeed.storage.subscription_records import store_version
 
 CONFIG = Config.model_construct(views={})
 
@@ -132,3 +135,67 @@ def test_history_after_a_restore_does_not_continue_a_lost_version(tmp_path):
     objects = LocalObjectStore(tmp_path / "restored")
     with pytest.raises(ObjectNotFoundError, match="does not descend"):
         read_added_layers(objects, commit_versions(tmp_path / "restored", 3), [lost_head])
+
+
+def open_group_store(directory, group=1):
+    metadata = SqliteMetadataStore(directory / "metadata")
+    storage = PipelineStorage("pipeline", metadata, LocalObjectStore(directory / "objects"))
+    record = open_group_record(storage, read_view_snapshot(metadata), group, 1)
+    return storage, GroupStore(storage, record, "view", Membership(1, 0, 0))
+
+
+@pytest.mark.parametrize(
+    "has_subscriber",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a pin keeps all later garbage of its group"
+            ),
+        ),
+    ],
+)
+def test_object_that_no_version_of_a_view_needs_is_deleted(tmp_path, monkeypatch, has_subscriber):
+    monkeypatch.setattr(
+        "crossfeed.cluster.coordinator.commits.group_store._GARBAGE_COLLECTION_INTERVAL", 0.01
+    )
+    monkeypatch.setattr("crossfeed.cluster.coordinator.commits.garbage._RECONNECT_TIME", 0)
+    (storage, store), name, passes = open_group_store(tmp_path), "views/builds/1/0-1-orphan", []
+
+    def list_replica_pins():
+        passes.append(None)
+        return []
+
+    async def collect_garbage():
+        for version in (1, 2):
+            with store.start_attempt() as attempt:
+                record = msgspec.structs.replace(store.record, outputs={1: Live(0)})
+                await store.commit_layers(record, store.get_target(attempt, 1), [()])
+            if has_subscriber and version == 1:
+                store_version(storage.metadata, 1, version, store.record.manifest, math.inf)
+        storage.objects.put(name, b"")
+        task = asyncio.create_task(store.collect_garbage_continuously(list_replica_pins, lambda: CONFIG))
+        while len(passes) < 3 and name in storage.objects.list_names("views") and not task.done():
+            await asyncio.sleep(0.01)
+        task.cancel()
+
+    asyncio.run(collect_garbage())
+    assert name not in storage.objects.list_names("views")
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="waiting commits fill the default executor")
+def test_commits_that_wait_for_a_full_bucket_leave_a_thread_for_the_catalog(tmp_path, monkeypatch):
+    stores, has_space = [open_group_store(tmp_path, group)[1] for group in range(1, 38)], threading.Event()
+    monkeypatch.setattr("crossfeed.storage.owned_record.OwnedRecord.write", lambda *_: has_space.wait())
+
+    async def run_beside_commits():
+        commits = asyncio.gather(*(store.commit_record(store.record) for store in stores))
+        await asyncio.sleep(0)
+        try:
+            await asyncio.wait_for(asyncio.to_thread(list), 2)
+        finally:
+            has_space.set()
+            await commits
+
+    asyncio.run(run_beside_commits())

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from crossfeed.cluster.capture.retention import register_table_events
-from crossfeed.cluster.coordinator.steps.scheduling import STEP_SIZE_PER_RANGE, Scheduler
+from crossfeed.cluster.coordinator.steps.scheduling import STEP_SIZE_PER_RANGE, GroupLimits, Scheduler
 from crossfeed.cluster.coordinator.steps.segment_cache import SegmentCache
 from crossfeed.model.changes import Changes
 from crossfeed.model.positions import Checkpoint, Position
@@ -78,3 +78,24 @@ def test_error_of_a_table_pair_holds_only_a_view_that_reads_both(tmp_path, is_jo
         record, 1, False
     )
     assert schedule.record.cursors[0].position.offset == 2 + is_joined
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each shard's read ends at its own size limit")
+def test_aligned_sources_stay_aligned_in_a_backlog(tmp_path):
+    """Both sources have a segment for each of 30 seconds, and only those of `erp` have rows."""
+    plan = plan_sql("SELECT order_id, tier FROM erp.orders JOIN crm.tiers USING (customer_id)")
+    definition, store, captures = ViewDefinition("view", 1, "", (), plan), LocalObjectStore(tmp_path), {}
+    rows = Changes.from_rows(pa.table({"order_id": range(1000)}))
+    for shard_id in definition.get_tables_by_shard():
+        log = replace(Stream(shard_id.key).assign_writer(1), next_sequence=30)
+        changes = {"orders": rows} if shard_id.source == "erp" else {}
+        for sequence in range(30):
+            write_segment(store, log.get_name(sequence), changes, Position(1, 2 + sequence), 1.0 + sequence)
+        captures[shard_id] = CaptureRecord(1, log, Stream("state"), Checkpoint(Position(1, 31)), 30.0)
+    cursors = tuple(Cursor(shard_id, 0, Position(1, 1), "", 0.0) for shard_id in captures)
+    view = StoredView.from_flat_relation("view", 1, plan.columns)
+    scheduler = Scheduler(definition, captures, SegmentCache(store))
+    scheduler.group_limits = GroupLimits({"erp": ["orders"], "crm": ["tiers"]}, 2, aligned_at=30.0)
+    schedule = scheduler.create_schedule(ViewRecord("view", 1, 1, view, 1, cursors=cursors), 20_000, False)
+    times = [cursor.complete_at for cursor in schedule.record.cursors]
+    assert max(times) - min(times) <= 1

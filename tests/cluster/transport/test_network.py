@@ -5,14 +5,24 @@ import subprocess
 import pyarrow as pa
 import pytest
 
+from crossfeed.cluster.coordinator.nodes.membership import Membership
 from crossfeed.cluster.runtime.node import ignore_message, wait_for_event
 from crossfeed.cluster.transport import network
-from crossfeed.cluster.transport.messages import CompactorHello, Done, FragmentDone, StepDone
+from crossfeed.cluster.transport.messages import (
+    CompactorHello,
+    Done,
+    FragmentDone,
+    GatewayReport,
+    StepDone,
+    ViewReport,
+)
 from crossfeed.cluster.transport.network import Network
 from crossfeed.config.pipeline import SECRET_VARIABLE, ClusterConfig, Config, MetadataConfig, StorageConfig
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, DataError, TransientError
+from crossfeed.storage.group_record import NO_STORED_VIEW
 from crossfeed.storage.pipeline_storage import open_storage
+from crossfeed.storage.records import ViewRecord
 from crossfeed.testbed.proxy import Proxy
 
 pytestmark = pytest.mark.system
@@ -176,3 +186,18 @@ def test_idle_connection_survives_between_nodes_with_different_timeouts():
         await connection.request(CompactorHello(), Done)
 
     asyncio.run(request_after_silence())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no send has back-pressure")
+def test_superseded_reports_do_not_queue_for_a_slow_gateway():
+    async def publish_reports():
+        """The gateway reads nothing meanwhile, since it shares the event loop."""
+        address = await create_network().listen(LOOPBACK, None, ignore_message)
+        connection, membership = await create_network().connect(address, ignore_message), Membership(1, 0, 0)
+        membership.gateways[connection] = GatewayReport({})
+        for version in range(1000):
+            record = ViewRecord("view", 1, 1, NO_STORED_VIEW, version, shared_group=2)
+            membership.publish_group([ViewReport(record, "x" * 100_000, False)])
+        return connection._writer.transport.get_write_buffer_size()
+
+    assert asyncio.run(publish_reports()) < 10_000_000

@@ -134,3 +134,12 @@ def test_large_cache_keeps_its_recent_half():
 def test_threads_of_a_load_follow_the_memory_and_the_width(tmp_path, column_count, row_mib, expected):
     table = FactTable(BufferGroup(BufferPool(tmp_path, row_mib * MIB)), [pa.int64()] * column_count, 1)
     assert table.limit_load_threads(12) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=SnapshotMissingError, reason="a view needs a latest version")
+def test_query_node_keeps_the_leased_version_of_a_dropped_view(gateway):
+    (snapshots := SnapshotPool(database := gateway.database)).hold_latest_version("freight")
+    state = database.get_latest_views()["freight"]
+    snapshots.renew_leases([state.status.snapshot_id], 600)
+    database.remove_view("freight")
+    assert snapshots.get_version("freight", state.status.snapshot_id) is state.table

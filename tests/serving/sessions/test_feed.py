@@ -1,7 +1,7 @@
 """Subscriptions to a table that the test changes itself, so that it controls merges and slow clients."""
 
 from collections import Counter
-from contextlib import closing
+from contextlib import closing, suppress
 
 import numpy as np
 import psycopg
@@ -90,3 +90,15 @@ def test_subscriber_that_stops_reading_is_disconnected(gateway, monkeypatch, sql
         libpq, process_id = subscriber.pgconn, subscriber.info.backend_pid
         assert libpq.exec_(sql.encode()).status != psycopg.pq.ExecStatus.FATAL_ERROR
         wait_until(is_disconnected)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=psycopg.errors.ObjectNotInPrerequisiteState,
+    reason="55000 also tells a subscriber to discard its rows",
+)
+def test_resumption_while_the_view_loads_waits_or_can_be_retried(gateway):
+    gateway.database.set_status(build_status("freight", None, "its rows are being loaded"))
+    retryable_errors = (psycopg.errors.CannotConnectNow, psycopg.errors.QueryCanceled)
+    with gateway.connect(options="-c statement_timeout=60s") as connection, suppress(*retryable_errors):
+        connection.execute("BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE freight AFTER 1; FETCH 1 changes")

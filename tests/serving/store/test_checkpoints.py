@@ -1,7 +1,9 @@
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
-from crossfeed.model.errors import CacheCorruptionError
+from crossfeed.model.errors import CacheCorruptionError, TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS
 from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.checkpoint_copies import CheckpointCopy, delete_copies
@@ -130,3 +132,14 @@ def test_replica_uploads_only_once_the_uploader_has_stopped(table, tmp_path):
     assert objects.list_names("serving")
     delete_copies(objects, {RECORD.build})
     assert not objects.list_names("serving")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pin advances after a failed upload")
+def test_layers_after_the_last_complete_copy_stay_pinned(table, tmp_path, monkeypatch):
+    uploader = open_copied_checkpoint(tmp_path, "first")
+    uploader.save_version(build_record(1), table.version)
+    monkeypatch.setattr(
+        LocalObjectStore, "put", Mock(side_effect=TransientError("the store does not answer"))
+    )
+    uploader.save_version(build_record(2), table.version)
+    assert [uploader.sequence] == list_copied_sequences(tmp_path)

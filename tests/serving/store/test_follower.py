@@ -20,6 +20,7 @@ from crossfeed.model.stored_view import StoredView
 from crossfeed.serving.store import build_follower, checkpoints
 from crossfeed.serving.store.follower import Follower
 from crossfeed.serving.store.view_state import SnapshotScope
+from crossfeed.storage.group_record import SLICING_CAUSE
 from crossfeed.storage.layers import LayerWriter, PieceKind
 from crossfeed.storage.manifest import Manifest, ManifestRef
 from crossfeed.storage.metadata_store import SqliteMetadataStore
@@ -629,3 +630,45 @@ def test_small_view_that_is_many_commits_behind_is_loaded_again(gateway, storage
         follower.expose_hidden_table()
     assert fetch_rows(gateway, "a") == [([1],)]
     assert get_object.call_count < 140
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commits during a load count against it")
+def test_view_whose_every_load_outlasts_many_commits_becomes_ready(gateway, storage, monkeypatch):
+    def load_during_commits(*arguments):
+        replica = create_replica(*arguments)
+        writer.commit_values("[1]", empty_commit_count=260)
+        follower.receive_record(read_view_snapshot(storage.metadata).records[1])
+        return replica
+
+    (writer := Writer(storage, "a", 1)).commit_values("[0]")
+    record, create_replica = read_view_snapshot(storage.metadata).records[1], build_follower.TableReplica
+    follower = build_follower.BuildFollower(gateway.database, storage.objects, record, False)
+    monkeypatch.setattr(build_follower, "TableReplica", load_during_commits)
+    assert any(follower.update_hidden_table() for _ in range(2))
+
+
+@pytest.mark.parametrize(
+    "cause",
+    [
+        SLICING_CAUSE,
+        pytest.param(
+            "source 'erp' is unreachable",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only slices are applied ahead of a frozen view"
+            ),
+        ),
+    ],
+    ids=["slices", "outage"],
+)
+def test_frozen_view_has_no_backlog_when_it_resumes(gateway, storage, monkeypatch, cause):
+    """The backlog would be applied under the locks of all views of its group."""
+    (writer := Writer(storage, "a", 1)).commit_values("[1]")
+    served = read_view_snapshot(storage.metadata).records[1]
+    follower = build_follower.BuildFollower(gateway.database, storage.objects, served, False)
+    follower.show_record(served)
+    writer.commit_values("[2]", "[3]")
+    latest = read_view_snapshot(storage.metadata).records[1]
+    follower.show_record(msgspec.structs.replace(served, unpublished=latest, stale_cause=cause))
+    monkeypatch.setattr(storage.objects, "get", get_object := Mock(wraps=storage.objects.get))
+    follower.show_record(latest)
+    assert (fetch_rows(gateway, "a"), get_object.call_count) == ([([3],)], 0)

@@ -1,12 +1,13 @@
 """Tables as other writers leave them. The deltalake library reads them all, and gives the expected rows."""
 
+import json
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from crossfeed.model.errors import DataError
+from crossfeed.model.errors import CrossfeedError, DataError
 from tests.sources.delta.lake import build_rates
 
 
@@ -72,3 +73,15 @@ def test_file_outside_the_source_is_refused(lake, tmp_path):
     add_file(lake, tmp_path / "other.parquet", f"{Path(lake.url).as_uri()}/../other.parquet")
     with pytest.raises(DataError, match="is outside"), lake.follow():
         pass
+
+
+@pytest.mark.xfail(strict=True, raises=CrossfeedError, reason="every metaData action needs a schemaString")
+def test_first_version_without_a_schema_is_skipped(lake):
+    """Delta Live Tables creates its tables like this."""
+    lake.create_from_actions("long", pa.array([5, 6]))
+    actions = [json.loads(line) for line in lake.get_commit_path(0).read_text().splitlines()]
+    lake.get_commit_path(1).write_text("\n".join(map(json.dumps, actions)))
+    del actions[1]["metaData"]["schemaString"]
+    lake.get_commit_path(0).write_text("\n".join(map(json.dumps, actions[:2])))
+    with lake.follow() as replica:
+        lake.assert_replicated(replica)

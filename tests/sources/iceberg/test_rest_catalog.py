@@ -1,6 +1,7 @@
 """A REST catalog, imitated over the SQL one, that gives out the credentials of a table in MinIO."""
 
 import json
+import socket
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -65,3 +66,12 @@ def test_table_is_followed_with_the_catalogs_credentials(tmp_path):
             server.shutdown()
         with pytest.raises(TransientError):
             warehouse.source.describe_table(["items"])
+
+
+def test_first_token_request_has_a_timeout(warehouse, monkeypatch):
+    monkeypatch.setattr("crossfeed.sources.iceberg.catalog._TIMEOUT_SECONDS", 0.2)
+    with socket.create_server(("127.0.0.1", 0)) as silent_server:
+        urls = [f"http://127.0.0.1:{silent_server.getsockname()[1]}"]
+        source = warehouse.create_source(urls=urls, catalog_options={"credential": "id:sesame"})
+        with pytest.raises(TransientError, match="timed out"):
+            source.describe_table(["items"])

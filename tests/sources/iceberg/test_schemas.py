@@ -157,3 +157,9 @@ def test_refusals_have_a_fix(warehouse, tmp_path):
     with pytest.raises(ConfigError, match="does not exist"):
         warehouse.create_source(urls=[f"sqlite:///{tmp_path}/absent.db"]).describe_table(["items"])
     assert not (tmp_path / "absent.db").exists()
+
+
+def test_table_that_the_library_rejects_does_not_end_the_discovery(warehouse):
+    add_column_with_nanosecond_default(warehouse, warehouse.create_table(name="events"))
+    warehouse.create_table()
+    assert [table.name_parts for table in warehouse.source.discover_tables()] == [("events",), ("items",)]

@@ -172,3 +172,11 @@ def test_deep_path_stays_within_the_nesting_limit_of_a_command(database):
         value = {name: value} if name == "a" else [value]
     columns = {"x": {"path": ".".join(names), "type": "JSON"}}
     assert_nothing_is_fetched(*load_collection(database, columns, [value]))
+
+
+def test_document_with_a_very_long_array_is_fetched(database):
+    """Mapping all of its elements would exceed the server's memory limit for an expression."""
+    documents = [{"x": list(range(count))} for count in (1000, 1001, 800_000)]
+    source, table, rows = load_collection(database, {"x": "JSON"}, documents)
+    with source.open_table_reader(table) as checksums:
+        assert count_selected_rows(checksums, rows) in [(2, 2), (3, 3)]  # Rows can share a bucket.

@@ -1,5 +1,7 @@
 import re
 import shutil
+import socket
+import time
 
 import pytest
 
@@ -231,3 +233,29 @@ def test_new_log_updates_an_owned_publication_from_before_pg_upgrade(orders):
     with orders.replicate("orders") as replica:
         orders.execute("UPDATE orders SET amount = 7")
         orders.assert_replicated(replica)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the privilege is not tested")
+def test_role_that_may_not_emit_messages_is_refused(orders):
+    orders.execute(f"""
+        CREATE ROLE restricted LOGIN REPLICATION; ALTER TABLE orders OWNER TO restricted;
+        GRANT CREATE ON DATABASE {orders.connection.info.dbname} TO restricted""")
+    sql = "SELECT oid::regprocedure::text FROM pg_proc WHERE proname = 'pg_logical_emit_message'"
+    for (signature,) in orders.execute(sql).fetchall():
+        orders.execute(f"REVOKE EXECUTE ON FUNCTION {signature} FROM PUBLIC")
+    source = create_postgres_source(orders.url.replace("postgres@", "restricted@"))
+    table = source.describe_table(["orders"]).schema
+    with pytest.raises(ConfigError, match="pg_logical_emit_message"):
+        source.check_prerequisites([table])
+        source.check_log_access()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no pool knows the last primary")
+def test_silent_first_host_is_awaited_only_once(orders):
+    with socket.create_server(("127.0.0.1", 0)) as silent_server:
+        url = orders.url.replace("@", f"@127.0.0.1:{silent_server.getsockname()[1]},")
+        source = create_postgres_source(f"{url}?connect_timeout=2")
+        source.describe_table(["orders"])
+        started_at = time.monotonic()
+        source.describe_table(["orders"])
+        assert time.monotonic() - started_at < 2

@@ -53,10 +53,10 @@ class MissingFileError(LogGapError):
 class _RestCatalog(RestCatalog):
     """The library sets no timeout, and would import any class that a table's properties name."""
 
-    def _create_session(self) -> requests.Session:
-        session = super()._create_session()
+    def _config_headers(self, session: requests.Session) -> None:
+        """Each new session is passed here before it requests its first token."""
+        super()._config_headers(session)
         session.request = functools.partial(session.request, timeout=_TIMEOUT_SECONDS)  # type: ignore[method-assign]
-        return session
 
     def _load_file_io(self, properties: Any = None, location: str | None = None) -> FileIO:
         return _create_file_io(self.properties | (properties or {}))
@@ -231,6 +231,8 @@ class Catalog:
                 f"{self._format_error(error)}",
                 "Keep snapshots for longer than any outage.",
             ) from None
+        except ImportError as error:  # The library imports optional packages at their first use.
+            raise ConfigError(f"{label} needs a package: {self._format_error(error)}") from None
         except (exceptions.NoSuchTableError, exceptions.NoSuchNamespaceError) as error:
             hint = "Check the source's catalog and namespace, and that the table exists."
             raise ConfigError(f"{label}: {self._format_error(error)}", hint) from None

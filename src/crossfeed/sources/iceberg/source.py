@@ -31,7 +31,11 @@ class IcebergSource(Source[IcebergConfig]):
     def discover_tables(self) -> Iterator[DiscoveredTable]:
         catalog = Catalog(self.context)
         for name in catalog.list_table_names():
-            schema = catalog.load_table(name).metadata.schema()
+            try:
+                schema = catalog.load_table(name).metadata.schema()
+            except (ConfigError, DataError):  # `describe_table` reports it.
+                yield DiscoveredTable((name,))
+                continue
             column_names = [field.name for field in schema.fields]
             yield DiscoveredTable(
                 (name,), None if schema.identifier_field_ids else guess_primary_key(name, column_names)

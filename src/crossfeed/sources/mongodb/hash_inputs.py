@@ -204,7 +204,9 @@ def _build_json(depth: int) -> Expression:
     }
     if depth:
         is_array = {"$isArray": _VALUE}
-        elements = {"$map": {"input": _VALUE, "in": {"k": "", "v": "$$this"}}}
+        # Mapping a long array exceeds the server's memory limit. One excess element shows that it is long.
+        prefix = {"$slice": [_VALUE, _MAX_JSON_ELEMENT_COUNT + 1]}
+        elements = {"$map": {"input": prefix, "in": {"k": "", "v": "$$this"}}}
         entry = [_VALUE, _build_length_prefixed("$$this.k"), _bind_value("$$this.v", _build_json(depth - 1))]
         opening = {"$cond": [is_array, "[", "{"]}
         text = {"$reduce": {"input": "$$entries", "initialValue": opening, "in": {"$concat": entry}}}

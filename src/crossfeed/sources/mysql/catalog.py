@@ -23,6 +23,7 @@ _NAME_LIST = rf"\(((?:{_NAME}(?:, ?)?)+)\)"
 _FOREIGN_KEY_PATTERN = re.compile(
     rf"\n  CONSTRAINT ({_NAME}) FOREIGN KEY {_NAME_LIST} REFERENCES (?:{_NAME}\.?)+ ?{_NAME_LIST}([A-Z ]*)"
 )
+_COMMENT_OPTION_PATTERN = re.compile(r" COMMENT='(?:[^']|'')*'")
 _HIDDEN_COLUMN_PATTERN = re.compile(r"\n  (?:\w+ )?KEY .*(?:[(,]\(| USING HASH)")
 
 
@@ -112,8 +113,9 @@ def fetch_layout(connection: Connection, table_name: str, logs_cascades: bool) -
     label, quoted_name = f"{connection.context.label}: table {table_name!r}", quote_name(table_name)
     # `information_schema` hides foreign keys from a user who has only the privilege SELECT.
     statement = _decode_text(connection.query(f"SHOW CREATE TABLE {quoted_name}")[0][1])
-    options = re.search(rf"\n\)(?: /\*!\d+ TABLESPACE {_NAME}[A-Z ]*\*/)? ENGINE=(\w+)(.*)", statement)
-    if not options or options[1] != "InnoDB" or "WITH SYSTEM VERSIONING" in options[2]:
+    options = re.search(rf"\n\)(?: /\*!\d+ (?:{_NAME}|[A-Z0-9_= ])*\*/)* ENGINE=(\w+)(.*)", statement)
+    is_versioned = options and "WITH SYSTEM VERSIONING" in _COMMENT_OPTION_PATTERN.sub("", options[2], 1)
+    if not options or options[1] != "InnoDB" or is_versioned:
         raise ConfigError(
             f"{label} is not a plain InnoDB table, so its log and its rows can differ",
             f"Run ALTER TABLE {quoted_name} ENGINE = InnoDB. Views and system-versioned tables cannot be "
