@@ -26,15 +26,16 @@ Independent testers found these on the unchanged programs. Wrong rows came first
 | HANG-8 | `test_request_to_a_silent_sql_catalog_fails` | |
 | HANG-9 | `test_removal_of_an_unreadable_file_is_repaired`, `test_unread_column_in_the_old_time_format_causes_no_gap` | The status 403 |
 | HANG-10 | `test_role_that_may_not_emit_messages_is_refused` | `dataSize` |
-| HANG-11 | `test_resumption_while_the_view_loads_waits_or_can_be_retried` | The other four triggers |
+| HANG-11 | `test_resumption_while_the_view_loads_waits_or_can_be_retried`, `test_new_enum_value_does_not_end_a_subscription` | The other three triggers |
 | HANG-13 | `test_apply_on_restored_metadata_is_refused_or_kept` | The upgrade, whose page now names `crossfeed apply` |
 | HANG-14 | `test_query_node_keeps_the_leased_version_of_a_dropped_view` | A change of sharding, and 100 backends |
 | OTHER-1 | `test_column_can_be_qualified_with_the_schema` | |
 | OTHER-2 | `test_unread_array_of_an_enum_does_not_refuse_a_view` | |
-| OTHER-3 | `test_view_model_of_a_table_in_another_schema_can_be_read` | The size of a seed |
+| OTHER-3 | `test_view_model_of_a_table_in_another_schema_can_be_read`, `test_materialized_view_can_join_a_saved_query_of_12000_cells` | |
 | OTHER-4 | `test_first_version_without_a_schema_is_skipped` | |
 | OTHER-5 | `test_applied_file_without_views_leaves_nothing_to_wait_for` | The slots, whose use depends on timing |
-| OTHER-6, OTHER-7 | | The wording of errors |
+| OTHER-6 | | A paused MongoDB's first cause |
+| OTHER-7 | `test_view_with_a_long_name_is_not_reported_as_missing` | The wording of the other errors |
 
 Three first drafts passed despite their bugs. A backfill's threads share the cache of delete files, so one file was read between 1 and 8 times, and the test now reads serially.
 A dimension's large value is never joined in a step. A recovery without copies of the records keeps the stored request.

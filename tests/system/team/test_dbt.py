@@ -7,6 +7,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psycopg
 import pytest
 
 ROOT = Path(__file__).parents[3]
@@ -90,3 +91,23 @@ def test_seed_is_refused_instead_of_cut_to_the_length_of_its_type(shop, tmp_path
     assert "PASS=4 WARN=0 ERROR=5" in output and "value too long for type varchar(3)" in output
     with shop.connect("analyst") as analyst:
         assert analyst.execute("TABLE exact_varchar").fetchall() == [("ÜSA",)]
+
+
+def test_seed_of_whole_numbers_with_a_fraction_is_loaded(shop, tmp_path):
+    project = shutil.copytree(ROOT / "examples/dbt", tmp_path / "project")
+    (project / "seeds/plans.csv").write_text("price,rate\n10.00,1.50\n-25.0,2.00\n,\n")
+    run_dbt(shop, project, "seed", "--select", "plans")
+    with shop.connect("analyst") as analyst:
+        assert analyst.execute("TABLE plans ORDER BY 1").fetchall() == [(-25, 2), (10, 1.5), (None, None)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.NotSupportedError, reason="a pattern finds the source tables")
+def test_view_model_of_a_table_in_another_schema_can_be_read(shop, tmp_path):
+    shop.execute("CREATE SCHEMA billing; CREATE TABLE billing.invoices (id int PRIMARY KEY)")
+    project = shutil.copytree(ROOT / "examples/dbt", tmp_path / "project")
+    (project / "models/invoices.sql").write_text(
+        "{{ config(materialized='view') }} SELECT id FROM shop.billing.invoices"
+    )
+    run_dbt(shop, project, "run", "--select", "invoices")
+    with shop.connect("analyst") as analyst:
+        assert analyst.execute("TABLE invoices").fetchall() == []

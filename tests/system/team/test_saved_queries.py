@@ -82,3 +82,42 @@ def test_whole_row_is_not_taken_for_a_column_of_the_calling_query(shop):
         )
         engineer.execute("CREATE VIEW counted AS SELECT id FROM complete")
         assert [engineer.execute(sql).fetchone()[0] for sql in queries] == [3000] * len(queries)
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.UndefinedTable, reason="a subquery has no schema")
+def test_column_can_be_qualified_with_the_schema(shop):
+    with shop.connect("engineer") as engineer:
+        engineer.execute("CREATE VIEW first_sale AS SELECT id FROM sales WHERE id = 1")
+        assert engineer.execute("SELECT public.first_sale.id FROM public.first_sale").fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the columns are stored with the definition")
+def test_catalog_has_the_current_columns_of_a_star(shop):
+    sql = "SELECT column_name FROM information_schema.columns WHERE table_name = 'all_values'"
+    with shop.connect("engineer") as engineer:
+        engineer.execute("CREATE MATERIALIZED VIEW staging AS SELECT id FROM shop.customers")
+        engineer.execute("CREATE VIEW all_values AS SELECT * FROM staging")
+        engineer.execute("CREATE OR REPLACE MATERIALIZED VIEW staging AS SELECT region FROM shop.customers")
+        assert engineer.execute(sql).fetchall() == [("region",)]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=psycopg.errors.InvalidObjectDefinition,
+    reason="a view's length limit applies to its inputs",
+)
+def test_materialized_view_can_join_a_saved_query_of_12000_cells(shop):
+    rows = ", ".join(f"({key}, 'City {key}', 'State {key}', {7 * key})" for key in range(3000))
+    with shop.connect("engineer") as engineer:
+        engineer.execute(f"CREATE VIEW zones AS SELECT * FROM (VALUES {rows}) seed (id, city, state, size)")
+        engineer.execute("CREATE MATERIALIZED VIEW cities AS SELECT city FROM sales JOIN zones USING (id)")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.InvalidObjectDefinition, reason="the name has over 63 bytes"
+)
+def test_view_with_a_long_name_is_not_reported_as_missing(shop):
+    name = "customer_" * 8
+    with shop.connect("engineer") as engineer:
+        engineer.execute(f"CREATE MATERIALIZED VIEW {name} AS SELECT id FROM shop.customers")
+        engineer.execute(f"CREATE MATERIALIZED VIEW short_name AS SELECT id FROM {name}")

@@ -165,3 +165,19 @@ def test_subscription_resumes_after_a_restart(shop):
         assert row_count == (expected - old_rows).total() + (old_rows - expected).total()
         change_rows(shop, generator)
     subscriber.connection.close()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.ObjectNotInPrerequisiteState, reason="a column's labels are compared"
+)
+def test_new_enum_value_does_not_end_a_subscription(shop):
+    shop.execute("CREATE TYPE state AS ENUM ('new'); CREATE TABLE tickets (id int PRIMARY KEY, state state)")
+    shop.execute("INSERT INTO tickets VALUES (1, 'new')")
+    with shop.connect("engineer") as engineer:
+        engineer.execute("CREATE MATERIALIZED VIEW tickets AS SELECT id, state FROM shop.tickets")
+    with contextlib.closing((subscriber := Subscriber(shop, "analyst", "tickets")).connection):
+        subscriber.read_until(0)
+        shop.execute("ALTER TYPE state ADD VALUE 'paid'")
+        shop.execute("UPDATE tickets SET state = 'paid'")
+        while (1, "paid") not in subscriber.rows:
+            subscriber.read_until(subscriber.version + 1)

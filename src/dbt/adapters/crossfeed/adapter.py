@@ -2,6 +2,7 @@
 
 import re
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Any
 
 from dbt.adapters.base import available
@@ -56,7 +57,7 @@ class CrossfeedAdapter(PostgresAdapter):
         ]
         for index, type_name in enumerate(types):
             _check_lengths(names[index], type_name, [row[index] for row in table.rows])
-        rows = [list(map(_format_literal, row)) for row in table.rows or [[None] * len(names)]]
+        rows = [list(map(_format_literal, row, types)) for row in table.rows or [[None] * len(names)]]
         rows[0] = [f"CAST({literal} AS {name})" for literal, name in zip(rows[0], types, strict=True)]
         values = ", ".join(f"({', '.join(row)})" for row in rows)
         outputs = ", ".join(
@@ -91,5 +92,7 @@ def _split_array(text: str) -> list[str]:
     return [re.sub(r"\\(.)", r"\1", quoted + plain) for quoted, plain in matches if plain.upper() != "NULL"]
 
 
-def _format_literal(value: object) -> str:
+def _format_literal(value: object, type_name: str) -> str:
+    if type_name == "integer" and isinstance(value, Decimal) and value == value.to_integral_value():
+        value = value.to_integral_value()  # dbt infers that type also for `10.00`.
     return "NULL" if value is None else "'" + str(value).replace("'", "''") + "'"
