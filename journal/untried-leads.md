@@ -48,3 +48,7 @@ From the independent testers and the developers. Each is a suspicion from readin
   A role that may not read `pg_stat_activity` may now fail at the first probe. A Valkey URL that leads to a replica keeps its primary's last `INFO` once that stops answering.
 - **MySQL and Iceberg.** After a repair of the whole source, both servers of a pair are unseen origins, so every later failover may cost another. A position between the format and the encryption event of a MariaDB file.
   A rewritten Iceberg file with a UUID in its name whose manifest is replaced, or one that keeps its modification time. The requests for a rewritten manifest of thousands of imported files.
+- **The serving node's budget.** Six half-read sorted cursors took a gateway to 1,348 MiB under a limit of 800 MB, since a reservation ends with the first chunk.
+  Calls that build huge values reached 2,392 MiB under 1,500 MB before their 53200, which twice took over 20 s, and failed one of 580 concurrent queries.
+  A statement or portal of the extended protocol is not checked for a later dialect. A fragment that ends its reader is repeated on three more, which interrupts their other fragments.
+  `SET memory_limit` in the watchdog catches only DuckDB's `OutOfMemoryException`, so another error, as on a full disk, may end the reader. A cancel during a call that allocates a shared result.

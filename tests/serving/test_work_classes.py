@@ -63,7 +63,33 @@ def test_lookup_does_not_wait_for_scans(monkeypatch):
         assert not starts_at_once(queue, MANY_ROWS)
 
 
-def test_queue_of_large_queries_is_bounded_for_each_user():
+def test_long_large_queries_free_their_slots(monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.admission.LONG_QUERY_SECONDS", 0)
+    queue = build_queue(NodeState())
+    with hold_work(queue, 0, LARGE_BYTES), hold_work(queue, 0, LARGE_BYTES):
+        assert starts_at_once(queue, 0, LARGE_BYTES)
+
+
+def test_long_large_queries_keep_their_slots_while_one_waits_for_memory(monkeypatch):
+    """Otherwise one user's queries would fill the FIFO queue for memory, ahead of other users'."""
+    monkeypatch.setattr("crossfeed.serving.admission.LONG_QUERY_SECONDS", 0)
+    queue = build_queue(state := NodeState(), limit_bytes=0)
+    with hold_work(queue, 0, LARGE_BYTES), queue_work(queue, 1, 0, LARGE_BYTES):
+        wait_until(state.count_memory_waiters)
+        with queue_work(queue, 1, 0, LARGE_BYTES):
+            assert queue.large_queue.waiter_count == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a running query keeps its reservation")
+def test_long_query_blocks_no_other_on_a_node_without_free_memory(monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.admission.LONG_QUERY_SECONDS", 0)
+    queue = build_queue(NodeState(), limit_bytes=0)
+    with hold_work(queue, 0, LARGE_BYTES):
+        assert starts_at_once(queue, 0, 32 << 20)
+
+
+def test_queue_of_large_queries_is_bounded_for_each_user(monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.admission.LONG_QUERY_SECONDS", math.inf)
     queue = build_queue(NodeState())
     with (
         hold_work(queue, 0, LARGE_BYTES),
@@ -76,7 +102,8 @@ def test_queue_of_large_queries_is_bounded_for_each_user():
             pass
 
 
-def test_large_queries_of_a_paused_reader_block_no_others():
+def test_large_queries_of_a_paused_reader_block_no_others(monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.admission.LONG_QUERY_SECONDS", math.inf)
     state = NodeState(2)
     first, second = (build_queue(item) for item in (state, NodeState(2, state.descriptor, 1)))
     with hold_work(first, 0, LARGE_BYTES), hold_work(first, 0, LARGE_BYTES):

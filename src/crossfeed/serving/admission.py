@@ -31,6 +31,7 @@ _NODE_POLL_INTERVAL, _WAITER_POLL_INTERVAL = 0.005, 1.0
 _MAX_QUEUE_AGE = 0.25  # The waiters of a paused reader must not keep their turn.
 _MAX_CONSIDERED_WAITER_COUNT, _MAX_SHARED_WAITER_COUNT = 4, 8
 _OVERLOAD_TIMEOUT_DIVISOR = 10
+_LARGE_DURATION_FACTOR = 10
 _TIME_SLICE_SECONDS = 0.025
 
 ResultT = TypeVar("ResultT")
@@ -214,8 +215,9 @@ class AdmissionQueue:
     A query fails after `timeout_seconds` in the queue. Once the queue has not been empty for that long, it
     is no burst that waiting would absorb, and a tenth of the timeout applies.
 
-    In the queue of `WorkClass.LARGE`, a long query keeps its slot. A query fails at once if its user already
-    has `max_waiter_count` waiting in this process.
+    In the queue of `WorkClass.LARGE`, a query keeps its slot `_LARGE_DURATION_FACTOR` times as long, and
+    while any query waits for memory. A query fails at once if its user already has `max_waiter_count` waiting
+    in this process.
     """
 
     def __init__(
@@ -385,7 +387,7 @@ class AdmissionQueue:
             *(state.read_other_queues(now - _MAX_QUEUE_AGE, self.work_class) if state else ()),
         ]
         counts, short_counts, waiters = Counter[float](), [0] * len(queues), []
-        short_since = 0 if self.work_class == WorkClass.LARGE else now - LONG_QUERY_SECONDS
+        short_since = now - self._compute_slot_seconds()
         for index, entries in enumerate(queues):
             for user_id, priority, granted_at in entries:
                 if granted_at:
@@ -411,6 +413,14 @@ class AdmissionQueue:
                 )
                 chosen.append(next(item for item in is_match if item not in chosen))
         return chosen
+
+    def _compute_slot_seconds(self) -> float:
+        """Return for how long a running query counts toward `slot_count`."""
+        if self.work_class != WorkClass.LARGE:
+            return LONG_QUERY_SECONDS
+        if self._node_state and self._node_state.count_memory_waiters():
+            return math.inf  # A further query could only wait too, in FIFO order instead of by user.
+        return _LARGE_DURATION_FACTOR * LONG_QUERY_SECONDS
 
     def _list_first_waiters(self) -> list[_Request]:
         """Return the first few of each user. Only these can start next, however long the queue is."""
