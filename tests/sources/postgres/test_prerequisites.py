@@ -2,6 +2,7 @@ import re
 import shutil
 import socket
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -11,6 +12,7 @@ from crossfeed.sources.session import SessionRequest
 from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.servers.ports import PortReservation
 from tests.sources.postgres.database import Database, create_postgres_source
+from tests.waiting import wait_until
 
 pytestmark = pytest.mark.integration
 
@@ -252,10 +254,14 @@ def test_role_that_may_not_emit_messages_is_refused(orders):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no pool knows the last primary")
 def test_silent_first_host_is_awaited_only_once(orders):
+    def try_describe_table():
+        with suppress(TransientError):  # On a busy machine, the primary too can miss `connect_timeout`.
+            return source.describe_table(["orders"])
+
     with socket.create_server(("127.0.0.1", 0)) as silent_server:
         url = orders.url.replace("@", f"@127.0.0.1:{silent_server.getsockname()[1]},")
         source = create_postgres_source(f"{url}?connect_timeout=2")
-        source.describe_table(["orders"])
+        wait_until(try_describe_table)
         started_at = time.monotonic()
-        source.describe_table(["orders"])
+        wait_until(try_describe_table)
         assert time.monotonic() - started_at < 2
