@@ -194,5 +194,7 @@ def normalize_call(call: Node) -> Node:
     if has_receiver(call) or (qualifier and name.lower() == "json_contains"):
         call = call | {"schema": "", "catalog": "", "qualified_name": {"path": [name]}}
     if name.lower() == "struct_pack":
+        if not all(a["name"] or "column_names" in a["expression"] for a in arguments):
+            raise build_refusal("a field of struct_pack without a name", "Write name := value.")
         arguments = [a | {"name": a["name"] or a["expression"]["column_names"][-1]} for a in arguments]
     return call | {"arguments": arguments}

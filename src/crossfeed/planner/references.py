@@ -12,6 +12,7 @@ from crossfeed.planner.postgres_tables import find_table_names, list_tokens
 from crossfeed.planner.restrictions import check_query, remove_final_order
 from crossfeed.planner.sandbox import Sandbox, check_sql_text, get_empty_sandbox
 from crossfeed.planner.source_types.bare_casts import widen_float_types
+from crossfeed.planner.source_types.exact_casts import mark_exact_casts
 from crossfeed.planner.syntax import (
     Node,
     find_view_name,
@@ -98,6 +99,7 @@ def _parse_query(sql: str, sandbox: Sandbox) -> tuple[Node, _TablePaths]:
     check_query(query)
     if not isinstance(sql, PostgresSql | TranslatedSql):
         widen_float_types(query, sql)
+        mark_exact_casts(query)
     if isinstance(sql, TranslatedSql):
         query[VARCHAR_NAMES_FIELD] = sorted(sql.varchar_names)
     return query, tuple(map(tuple, _find_table_paths(query, frozenset())))

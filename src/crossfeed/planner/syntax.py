@@ -56,6 +56,17 @@ def iterate_nodes(root: Node) -> Iterator[Node]:
         stack.extend((child, depth + 1) for child in reversed(list(iterate_children(node))))
 
 
+def iterate_parts(root: Any) -> Iterator[Node]:
+    """Yield all dictionaries in the JSON `root`, at any depth."""
+    pending = [root]
+    while pending:
+        if isinstance(value := pending.pop(), dict):
+            yield value
+            pending += value.values()
+        elif isinstance(value, list):
+            pending += value
+
+
 def overwrite_node(node: Node, replacement: Node) -> None:
     """Give `node` the contents of `replacement`, which may be one of its descendants."""
     replacement = dict(replacement)

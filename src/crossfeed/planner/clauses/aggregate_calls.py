@@ -175,7 +175,10 @@ def build_ordered_call(state: QueryState, call: AggregateCall) -> CallTemplate:
     if call.condition and name not in _QUANTILES:  # Those skip NULL.
         operands.append(call.condition)
         sql += f" FILTER (WHERE ${len(operands)})"
-    return CallTemplate(sql, operands, typed_operand=arguments[0] if name in _SELECTIONS else None)
+    keeps_type = name in _SELECTIONS or (
+        name == "string_agg" and arguments[0].value.source_type == ASCII_TEXT
+    )
+    return CallTemplate(sql, operands, typed_operand=arguments[0] if keeps_type else None)
 
 
 def find_quantile(call: AggregateCall, template: CallTemplate) -> tuple[str, str] | None:

@@ -8,6 +8,7 @@ from crossfeed.planner.clauses.state import Bound, QueryState
 from crossfeed.planner.expressions import bind_expression, normalize_call
 from crossfeed.planner.restrictions import SUPPORTED_AGGREGATES, UNNEST_FUNCTIONS
 from crossfeed.planner.scalar import Scalar, Variable
+from crossfeed.planner.source_types.ascii_case import ASCII_TEXT
 from crossfeed.planner.source_types.terms import list_operands, map_children
 from crossfeed.planner.syntax import Node, build_refusal
 
@@ -63,7 +64,8 @@ class CallRewriter:
                 return self._keep_call(arguments, first.value)
             if self._name in _CONCATENATIONS:
                 text = state.bind_value(state.build_syntax("$1 || ''", state.create_reference(first)))
-                return self._keep_call([text if not compares_values else first, *arguments[1:]], None)
+                typed_value = first.value if first.value.source_type == ASCII_TEXT else None
+                return self._keep_call([text if not compares_values else first, *arguments[1:]], typed_value)
         if self._name not in SUPPORTED_AGGREGATES:
             raise build_refusal(f"{self._name}() of a PostgreSQL type such as citext or numeric")
         return FrameAggregates(state, self._add_call).lower_call(

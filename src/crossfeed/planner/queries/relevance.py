@@ -1,7 +1,6 @@
 """Finds, from syntax alone, the parts of a query whose meaning the rewriter may have to change."""
 
-from collections.abc import Iterator, Sequence
-from typing import Any
+from collections.abc import Sequence
 
 from crossfeed.model.schema import Column
 from crossfeed.planner.source_types.ascii_case import CASE_FUNCTIONS
@@ -9,18 +8,7 @@ from crossfeed.planner.source_types.bare_casts import has_bare_structure, is_num
 from crossfeed.planner.source_types.numerics import FRACTION_PATTERN
 from crossfeed.planner.source_types.rewriter import converts_operands
 from crossfeed.planner.source_types.terms import Term, get_operator_name, list_operands
-from crossfeed.planner.syntax import Node
-
-
-def iterate_parts(root: Any) -> Iterator[Node]:
-    """Yield all dictionaries in the JSON `root`, at any depth."""
-    pending = [root]
-    while pending:
-        if isinstance(value := pending.pop(), dict):
-            yield value
-            pending += value.values()
-        elif isinstance(value, list):
-            pending += value
+from crossfeed.planner.syntax import Node, iterate_parts
 
 
 def has_case_function(root: Node) -> bool:
@@ -41,14 +29,18 @@ class Relevance:
         self._row_names -= {column.name.lower() for column in columns}
         self._has_decimal = any("DECIMAL" in column.type for column in columns)
 
-    def needs_rewrite(self, root: Node) -> bool:
-        """Return False only if `root` may run as it is when it cannot be bound."""
+    def needs_rewrite(self, root: Node, has_typed_scope: bool = True) -> bool:
+        """Return False only if `root` may run as it is when it cannot be bound.
+
+        `has_typed_scope` is whether `root` can name a value with a source type, outside of its subqueries.
+        """
         parts = list(iterate_parts(root))
+        has_typed_scope |= any(part.get("class") == "SUBQUERY" for part in parts)
         if any(part.get("class") == "COLLATE" for part in parts) and has_case_function(root):
             return True
         return any(
             ("class" in part and (is_numeric_cast(part) or has_bare_structure(part)))
-            or (self.typed_names and self._reads_typed_value(part))
+            or (has_typed_scope and self.typed_names and self._reads_typed_value(part))
             for part in parts
         )
 

@@ -20,7 +20,7 @@ def rewrite_row_filter(text: str, columns: Sequence[Column], sandbox: Sandbox) -
     query = sandbox.parse_query(sql := f"SELECT ({text}\n)")
     widen_float_types(query, sql)
     root, scope = query["select_list"][0], Scope(tuple(map(create_scope_column, columns)))
-    rewriter = ExpressionRewriter(sandbox)
+    rewriter = ExpressionRewriter(sandbox, rounds_text_to_integers=False)
     node = rewriter.rewrite_expression(root, scope).node
     if bind_expression(node, scope, sandbox).type != "BOOLEAN":
         raise ConfigError("its type is not BOOLEAN")

@@ -10,7 +10,7 @@ from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX
 from crossfeed.planner.clauses.grouping import get_identity
 from crossfeed.planner.clauses.state import Bound, QueryState, iterate_expression, transform_expression
 from crossfeed.planner.queries.calls import CallRewriter, create_result, find_key
-from crossfeed.planner.queries.relevance import Relevance, iterate_parts
+from crossfeed.planner.queries.relevance import Relevance
 from crossfeed.planner.restrictions import UNNEST_FUNCTIONS, is_aggregate_function
 from crossfeed.planner.scalar import Scalar
 from crossfeed.planner.scope import Scope, ScopeColumn
@@ -19,6 +19,7 @@ from crossfeed.planner.syntax import (
     Node,
     build_column_reference,
     build_refusal,
+    iterate_parts,
     join_conjuncts,
     split_conjuncts,
 )
@@ -55,6 +56,12 @@ def _is_scalar(node: Node) -> bool:
     )
 
 
+def _has_typed_value(scope: Scope) -> bool:
+    values = [*(column.value for column in scope.columns), *scope.aliases.values()]
+    is_typed = any(isinstance(value, Scalar) and value.source_type for value in values)
+    return is_typed or bool(scope.outer and _has_typed_value(scope.outer))
+
+
 class SelectRewriter:
     """`rewrite_query(node, outer)` rewrites a subquery."""
 
@@ -67,6 +74,8 @@ class SelectRewriter:
         self._outputs: list[_Output] = []
         self._group_identities: set[str] = set()
         self._spellings: dict[str, Bound] = {}  # What a group shows of a value that is grouped by its key.
+        self._aggregated_aliases: set[str] = set()
+        self._has_implicit_keys = False  # Whether DuckDB derives the keys of `GROUP BY ALL`.
 
     def rewrite_clauses(self, select: Node) -> Relation:
         for item in select["select_list"]:
@@ -102,7 +111,7 @@ class SelectRewriter:
         try:
             return self._bind_group_value(node)
         except ConfigError:
-            if self._relevance.needs_rewrite(node):
+            if self._relevance.needs_rewrite(node, _has_typed_value(self._state.scope)):
                 raise
             return None
 
@@ -252,7 +261,7 @@ class SelectRewriter:
         output = self._find_output(node)
         bound = output.bound if output else self.bind_value(node)
         if bound and (key := find_key(self._state, bound, is_ordered)):
-            return key.syntax
+            return self._select_key(key)
         return bound.syntax if bound and not output else node
 
     def _list_output_keys(self, is_ordered: bool) -> list[Node]:
@@ -261,7 +270,22 @@ class SelectRewriter:
         if not any(keys):
             return []
         self._check_positions()
-        return [key.syntax if key else self._state.build_syntax(str(n)) for n, key in enumerate(keys, 1)]
+        return [
+            self._select_key(key) if key else self._state.build_syntax(str(position))
+            for position, key in enumerate(keys, 1)
+        ]
+
+    def _select_key(self, key: Bound) -> Node:
+        """After `GROUP BY ALL`, DuckDB accepts only outputs and aggregates in `ORDER BY`."""
+        if self._has_implicit_keys and not self._is_aggregated(key.syntax):
+            return self._state.build_syntax("min($1)", key.syntax)
+        return key.syntax
+
+    def _is_aggregated(self, node: Node) -> bool:
+        return any(
+            _is_call(part) or ".".join(part.get("column_names", ())).lower() in self._aggregated_aliases
+            for part in iterate_expression(node)
+        )
 
     def _rewrite_modifier(self, modifier: Node) -> Node:
         if modifier["type"] == "DISTINCT_MODIFIER":
@@ -287,13 +311,14 @@ class SelectRewriter:
                     "GROUPING SETS, ROLLUP or CUBE of a citext or a plain numeric", "Cast it."
                 )
             return {"group_expressions": keys}
-        values = [
-            bound
-            for _, bound in self._outputs
-            if bound and bound.value.variables and not any(map(_is_call, iterate_expression(bound.syntax)))
-        ]
-        keys = list(map(self._add_group_key, values))
+        keys, column_names = [], {column.name.lower() for column in self._state.scope.columns}
+        for name, bound in self._outputs:
+            if bound and self._is_aggregated(bound.syntax):
+                self._aggregated_aliases |= {name.lower()} - column_names
+            elif bound and bound.value.variables:
+                keys.append(self._add_group_key(bound))
         if not self._spellings:
+            self._has_implicit_keys = True
             return {}
         if not all(bound for _, bound in self._outputs):
             raise build_refusal("GROUP BY ALL with this select list", "List the keys.")

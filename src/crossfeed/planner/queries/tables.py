@@ -22,8 +22,9 @@ from crossfeed.planner.sandbox import Sandbox, build_empty_query
 from crossfeed.planner.scalar import Scalar
 from crossfeed.planner.scope import Scope, ScopeColumn
 from crossfeed.planner.source_types.comparisons import resolve_union_type
-from crossfeed.planner.source_types.numerics import FIXED_SCALE_PATTERN, NUMERIC
-from crossfeed.planner.source_types.padding import PADDED_CHAR
+from crossfeed.planner.source_types.exact_casts import mark_exact_casts
+from crossfeed.planner.source_types.numerics import FIXED_SCALE_PATTERN, NUMERIC, convert_fraction_literals
+from crossfeed.planner.source_types.padding import PADDED_CHAR, add_padding
 from crossfeed.planner.source_types.rewriter import ExpressionRewriter
 from crossfeed.planner.source_types.terms import Term, list_operands, map_children
 from crossfeed.planner.syntax import (
@@ -59,6 +60,7 @@ def rewrite_query(
     """`tables` has the columns of each table, by all of its lowercase names. Raises `ConfigError`."""
     visible = {path: list(map(create_scope_column, columns)) for path, columns in tables.items()}
     keywords = Scope(tuple(create_scope_column(Column(*item)) for item in _KEYWORD_TYPES.items()))
+    mark_exact_casts(query)
     try:
         syntax, columns = _QueryRewriter(relevance, sandbox).rewrite_query(query, visible, keywords)
     except RecursionError:
@@ -102,7 +104,8 @@ class _QueryRewriter:
         node |= {"children": [branch.syntax for branch in branches]}
         if node["setop_type"] == "UNION_BY_NAME":
             return self._hide_columns(node, branches, "UNION BY NAME")
-        columns = self._unite_branches(branches)
+        columns = self._unite_branches(branches, can_pad=True)
+        node |= {"children": [self._pad_branch(branch, columns) for branch in branches]}
         needs_keys = not (node["setop_all"] and node["setop_type"] == "UNION") and self._needs_keys(columns)
         if needs_keys and node["setop_type"] != "UNION":
             raise build_refusal(f"{node['setop_type']} of a citext or a plain numeric", "Use EXISTS.")
@@ -111,8 +114,46 @@ class _QueryRewriter:
         select = self._sandbox.parse_query(f"SELECT {'DISTINCT' * needs_keys} * FROM (SELECT 1) branches")
         inner: Node = original | {"modifiers": [], "setop_all": node["setop_all"] or needs_keys}
         select["from_table"]["subquery"]["node"] = inner
-        select["modifiers"] += node["modifiers"]
+        select["modifiers"] += [
+            map_children(item, lambda key: self._resolve_sort_key(key, original["children"], columns))
+            if item["type"] == "ORDER_MODIFIER"
+            else item
+            for item in node["modifiers"]
+        ]
         return self.rewrite_query(select, outer_tables, outer)
+
+    def _resolve_sort_key(self, key: Node, branches: Sequence[Node], columns: Sequence[ScopeColumn]) -> Node:
+        """Return the position of the output that `key` names by an alias or an expression of a branch."""
+        names = [name.lower() for name in key.get("column_names", ())]
+        if key["class"] in ("CONSTANT", "STAR") or any([item.name.lower()] == names for item in columns):
+            return key
+        format_expression = self._sandbox.format_expression
+        for items in (branch.get("select_list", ()) for branch in branches):
+            for position, item in enumerate(items if len(items) == len(columns) else (), 1):
+                path = [name.lower() for name in item.get("column_names", ())]
+                # Two qualified names can differ only in their tables, so one of them must be unqualified.
+                has_name = names == [item["alias"].lower()] or (
+                    names and path and (names[-1:] == path or names == path[-1:])
+                )
+                if has_name or format_expression(item) == format_expression(key):
+                    return self._rewriter.create_builder(Scope(())).build_term(str(position)).node
+        return key
+
+    def _pad_branch(self, branch: Relation, columns: Sequence[ScopeColumn]) -> Node:
+        """Return the query of `branch`, with the padding of each `char(n)` whose result has no length."""
+        builder, items, is_padded = self._rewriter.create_builder(Scope(())), [], False
+        names = [f"column{index}" for index in range(len(branch.columns))]
+        for name, member, column in zip(names, branch.columns, columns, strict=False):
+            term = Term(build_column_reference(name))
+            if isinstance(column.value, Scalar) and column.value.source_type == PADDED_CHAR:
+                term = add_padding(builder, replace(term, source_type=member.get_scalar().source_type))
+                is_padded = True
+            items.append(term.node | {"alias": member.name})
+        if not is_padded:
+            return branch.syntax
+        select = self._sandbox.parse_query(f"SELECT 1 FROM (SELECT 1) branch({', '.join(names)})")
+        select["from_table"]["subquery"]["node"] = branch.syntax
+        return select | {"select_list": items}
 
     def _create_select(self, columns: Sequence[ScopeColumn], tables: _Tables, outer: Scope) -> SelectRewriter:
         state = QueryState(Block(()), Scope(tuple(columns), outer), self._sandbox, self._rewriter)
@@ -142,7 +183,7 @@ class _QueryRewriter:
             raise build_refusal("this recursion over a PostgreSQL type such as citext or numeric", "Cast it.")
         return Relation(node | {"left": left.syntax, "right": right.syntax}, left.columns)
 
-    def _unite_branches(self, branches: Sequence[Relation]) -> Sequence[ScopeColumn]:
+    def _unite_branches(self, branches: Sequence[Relation], can_pad: bool = False) -> Sequence[ScopeColumn]:
         counts = {len(branch.columns) for branch in branches}
         if len(counts) > 1 or any(
             c.name == UNKNOWN_COLUMNS.name for branch in branches for c in branch.columns
@@ -153,16 +194,18 @@ class _QueryRewriter:
             members = [branch.columns[index] for branch in branches]
             if all(isinstance(item.value, Scalar) for item in members) or _list_typed_values(members):
                 nodes = [_find_select_item(branch, index) for branch in branches]
-                column = replace(
-                    column, value=self._unite_values([item.get_scalar() for item in members], nodes)
-                )
+                values = [item.get_scalar() for item in members]
+                column = replace(column, value=self._unite_values(values, nodes, can_pad))
             else:
                 column = replace(column, value=UNKNOWN_COLUMNS.value)
             columns.append(column)
         return columns
 
-    def _unite_values(self, values: Sequence[Scalar], nodes: Sequence[Node]) -> Scalar:
-        """Return the column that has `values`, whose expressions are `nodes`. DuckDB converts them."""
+    def _unite_values(self, values: Sequence[Scalar], nodes: Sequence[Node], can_pad: bool) -> Scalar:
+        """Return the column that has `values`, whose expressions are `nodes`. DuckDB converts them.
+
+        `can_pad` is whether the caller adds the padding that a `PADDED_CHAR` needs.
+        """
         sql_types = dict.fromkeys(value.type for value in values)
         sql = " UNION ALL ".join(build_empty_query([Column("value", item)]) for item in sql_types)
         result = create_result(
@@ -181,10 +224,8 @@ class _QueryRewriter:
         ):
             return replace(result, source_type=NUMERIC)
         source_type = resolve_union_type([Term(node, value.source_type) for value, node in pairs])
-        if not {NUMERIC, PADDED_CHAR}.isdisjoint([*source_types, source_type]) or set(sql_types) - {
-            "VARCHAR",
-            NULL_TYPE,
-        }:
+        refused_types = {NUMERIC} if can_pad and source_type == PADDED_CHAR else {NUMERIC, PADDED_CHAR}
+        if refused_types & {*source_types, source_type} or set(sql_types) - {"VARCHAR", NULL_TYPE}:
             raise build_refusal(
                 "a UNION of a PostgreSQL type such as numeric and another type", "Cast both to one type."
             )
@@ -313,9 +354,14 @@ class _QueryRewriter:
     def _rewrite_values(self, node: Node, tables: _Tables, outer: Scope) -> Relation:
         if not self._relevance.needs_rewrite(node):
             return Relation(node, self._describe_table(node))
-        select = self._sandbox.parse_query("SELECT 1")
+        select, builder = self._sandbox.parse_query("SELECT 1"), self._rewriter.create_builder(outer)
+        if len(set(map(len, node["values"]))) > 1:
+            raise ConfigError("VALUES lists must all be the same length")
+        members = (list(map(Term, items)) for items in zip(*node["values"], strict=True))
+        rows = zip(*(convert_fraction_literals(builder, terms) for terms in members), strict=True)
         branches = [
-            self.rewrite_query(select | {"select_list": row}, tables, outer) for row in node["values"]
+            self.rewrite_query(select | {"select_list": [term.node for term in row]}, tables, outer)
+            for row in rows
         ]
         columns = [
             replace(item, name=f"col{index}") for index, item in enumerate(self._unite_branches(branches))

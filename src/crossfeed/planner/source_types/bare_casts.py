@@ -4,7 +4,7 @@ import re
 from dataclasses import replace
 
 from crossfeed.model.types import quote_literal
-from crossfeed.planner.source_types.numerics import INTEGER_PATTERN, NUMERIC
+from crossfeed.planner.source_types.numerics import FIXED_SCALE_PATTERN, INTEGER_PATTERN, NUMERIC
 from crossfeed.planner.source_types.terms import (
     Term,
     TermBuilder,
@@ -14,6 +14,8 @@ from crossfeed.planner.source_types.terms import (
 )
 from crossfeed.planner.syntax import Node, build_refusal, iterate_nodes
 
+PLAIN_NUMERIC_FIELD = "is_plain_numeric"
+"""A cast with this field yields a plain `numeric` even if its operand has a fixed scale."""
 _MAX_REAL_PRECISION_BITS = 24
 # This holds any 64-bit integer. Above 18 digits, DuckDB also widens a product instead of failing.
 _MIN_DECIMAL_PRECISION = 20
@@ -78,6 +80,9 @@ def rewrite_numeric_cast(builder: TermBuilder, node: Node, operand: Term) -> Ter
     while target["type_name"] == "list":
         target, suffix = target["children"][0], f"{suffix}[]"
     sql_type = builder.find_type(operand)
+    is_exact = operand.is_null or FIXED_SCALE_PATTERN.fullmatch(sql_type)
+    if is_exact and node.get(PLAIN_NUMERIC_FIELD) and not suffix:
+        return builder.build_term("numeric_input(CAST($1 AS VARCHAR))", operand, source_type=NUMERIC)
     if operand.is_null or not sql_type:  # Binding reports the cause of a missing type.
         return Term(replace_operands(node, [operand]))
     if _is_bare_numeric(target) and (decimal_type := _find_decimal_type(sql_type.removesuffix(suffix))):

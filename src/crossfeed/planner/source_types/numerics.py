@@ -72,17 +72,20 @@ def convert_fraction_literals(builder: TermBuilder, operands: list[Term]) -> lis
     ]
 
 
-def convert_texts_beside_decimal(builder: TermBuilder, operands: list[Term], is_join_key: bool) -> list[Term]:
+def convert_texts_beside_decimal(
+    builder: TermBuilder, operands: list[Term], is_join_key: bool, includes_integers: bool
+) -> list[Term]:
     """Turn text that is no literal into a plain `numeric`. DuckDB rounds it to the scale of a `DECIMAL`.
 
     If `is_join_key`, the text gets that type instead, and is NULL where it would be rounded. So the `DECIMAL`
-    stays as it is, and can still be its table's key.
+    stays as it is, and can still be its table's key. If `includes_integers`, an integer counts as one.
     """
     candidates = [not (term.is_literal or term.source_type) for term in operands]
     if not any(candidates) or sum(term.literal_text is None and not term.is_null for term in operands) < 2:
         return operands
     types = [builder.find_type(term) if not term.source_type else "" for term in operands]
-    if not (decimal_type := next((item for item in types if re.fullmatch(r"DECIMAL\(.*\)", item)), None)):
+    type_pattern = FIXED_SCALE_PATTERN if includes_integers else r"DECIMAL\(.*\)"
+    if not (decimal_type := next((item for item in types if re.fullmatch(type_pattern, item)), None)):
         return operands
     template, source_type = "numeric_input($1)", NUMERIC
     if is_join_key:

@@ -96,7 +96,9 @@ class ExpressionRewriter:
         digests: The variable that stands for a long value in a tie breaker after an `unnest`.
     """
 
-    def __init__(self, sandbox: Sandbox) -> None:
+    def __init__(self, sandbox: Sandbox, rounds_text_to_integers: bool = True) -> None:
+        """If `rounds_text_to_integers`, text beside an integer keeps DuckDB's cast, as join keys need."""
+        self._rounds_text_to_integers = rounds_text_to_integers
         self.usage = TypeUsage()
         self.source_columns: dict[Variable, set[tuple[str, str]]] = {}
         self.find_read_columns: Callable[[], Set[tuple[str, str]] | None] | None = None
@@ -160,7 +162,9 @@ class ExpressionRewriter:
             operands, original_operands = numerics.convert_fraction_literals(builder, operands), operands
             if name.startswith("COMPARE_") or name == "nullif":  # A choice rejects such operands.
                 is_join_key = is_condition and name == "COMPARE_EQUAL"
-                operands = numerics.convert_texts_beside_decimal(builder, operands, is_join_key)
+                operands = numerics.convert_texts_beside_decimal(
+                    builder, operands, is_join_key, includes_integers=not self._rounds_text_to_integers
+                )
             self.has_source_types |= operands != original_operands
             if any(term.reads_json and builder.find_type(term) == "JSON" for term in operands):
                 self.usage.text_compared_types.add("json")

@@ -49,6 +49,20 @@ VIEWS = [
         PostgresSql("SELECT code, (note || '')::varchar AS x FROM erp.items"),
     ),
     ("SELECT code = x FROM lower", None, PostgresSql("SELECT code, note::text AS x FROM erp.items")),
+    ("SELECT lower(string_agg(city, ',' ORDER BY id)) FROM erp.items", None, None),
+    ("SELECT percentile_cont(0.25) WITHIN GROUP (ORDER BY id::numeric) FROM erp.items", None, None),
+    (
+        "SELECT lag(x, 1, 0.5) OVER (ORDER BY id)::text FROM (SELECT id, id::numeric AS x FROM erp.items) t",
+        None,
+        None,
+    ),
+    (
+        PostgresSql(r"""SELECT city ~* '^o' AS a, city SIMILAR TO '_v%' AS b, city ~ '^\w+$' AS c,
+            regexp_replace(city || ' x', '\s+', '_', 'g'), city ~ '[\s.]|\W' AS e,
+            city !~* 'VO\S' AS d FROM erp.items"""),
+        None,
+        None,
+    ),
 ]
 
 

@@ -234,6 +234,7 @@ def test_condition_selects_the_rows_that_it_does_in_postgres(database, name, see
     assert answer_counts["str view"] >= CONDITION_COUNT - 3
 
 
+COUNTS_BY_LEVEL = "SELECT level, count(*) FROM pairs GROUP BY 1 ORDER BY 1"
 QUERIES = [
     "SELECT max(amount), min(amount), sum(amount), avg(amount), count(DISTINCT amount) FROM pairs",
     "SELECT max(level), min(level), count(DISTINCT name), lower(max(name)), count(level) FROM pairs",
@@ -291,6 +292,35 @@ QUERIES = [
         "SELECT 'secret'",
     ),
     ("FROM (PIVOT (SELECT id, price FROM pairs) ON id IN (1) USING sum(price))", "SELECT 1.01"),
+    "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY id::numeric) FROM pairs",
+    ("SELECT median(x), mad(x) FROM (SELECT id::numeric AS x FROM pairs)", "SELECT 3.5, 1.5"),
+    ("WITH t(x) AS (SELECT 3 * id::numeric FROM pairs) SELECT median(x) FROM t", "SELECT 10.5"),
+    "SELECT lag(price::numeric, 1, 0.125) OVER (ORDER BY id) FROM pairs ORDER BY id",
+    "WITH RECURSIVE t(n, x) AS (SELECT 0, 0::numeric UNION ALL "
+    "SELECT id, x + price FROM t JOIN pairs ON id = n + 1) SELECT max(x) FROM t",
+    "SELECT x FROM (VALUES (1::numeric), ('2.5')) v(x) ORDER BY x",
+    *(
+        (f"SELECT level, count(*) FROM pairs GROUP BY ALL ORDER BY {key}", COUNTS_BY_LEVEL)
+        for key in ("1", "level", "ALL")
+    ),
+    (
+        "SELECT amount, count(*) AS n, n + 1 FROM pairs WHERE id > 3 GROUP BY ALL ORDER BY 1",
+        "VALUES (10, 2, 3), (NULL, 1, 2)",
+    ),
+    *(
+        (
+            f"SELECT level, -id FROM pairs UNION ALL SELECT level, id AS n FROM pairs ORDER BY {keys}",
+            "SELECT level, -id FROM pairs UNION ALL SELECT level, id FROM pairs ORDER BY 1, 2",
+        )
+        for keys in ("pairs.level, n", "level, -id")
+    ),
+    (
+        "SELECT a.id, b.id, a.level FROM pairs a, pairs b WHERE a.id + b.id = 3 "
+        "UNION ALL SELECT 9, 0, NULL ORDER BY b.id",
+        "VALUES (9, 0, NULL), (2, 1, 'public'), (1, 2, 'secret')",
+    ),
+    ("SELECT max(COLUMNS('id|price')) FROM (SELECT id, price FROM pairs)", "SELECT 6, 2.5"),
+    ("SELECT count(struct_pack(*COLUMNS(*))), count(p) FROM (SELECT id FROM pairs) p", "SELECT 6, 6"),
 ]
 REFUSED_QUERIES = [
     "SELECT max(COLUMNS('amo.*')) FROM pairs",
@@ -302,6 +332,7 @@ REFUSED_QUERIES = [
     "PIVOT pairs ON id IN (1) USING max(amount)",
     "SELECT approx_top_k(amount, 1) FROM pairs",
     "SELECT name FROM pairs GROUP BY ROLLUP (name)",
+    "SELECT struct_pack(*COLUMNS(*)) FROM pairs",
 ]
 
 
@@ -342,3 +373,57 @@ def test_query_in_duckdbs_dialect_has_the_answer_of_postgres(database, tmp_path)
             ["max", "?column?"],
             [(100, 101)],
         )
+
+
+def test_union_of_char_and_literals_has_the_padding_of_postgres(database, tmp_path):
+    database.execute("CREATE TABLE pairs (id int PRIMARY KEY, code char(3))")
+    database.execute("INSERT INTO pairs VALUES (1, 'a'), (2, 'b')")
+    sql = """
+        SELECT code, length(code), code LIKE 'b', code = 'b'
+        FROM (SELECT code FROM pairs UNION SELECT 'total' UNION SELECT 'a  ') t ORDER BY 1"""
+    with Gateway(tmp_path) as gateway, gateway.connect(options=DUCKDB_OPTIONS) as connection:
+        view = MaintainedView(SourceTable(database.source).read_rows(), "FROM erp.pairs")
+        serve_view(gateway, "pairs", view)
+        assert connection.execute(sql).fetchall() == database.execute(sql).fetchall()
+
+
+def expect_failure(sql, postgres_sql, cause):
+    mark = pytest.mark.xfail(strict=True, raises=(AssertionError, psycopg.NotSupportedError), reason=cause)
+    return pytest.param("duckdb", sql, postgres_sql, marks=mark)
+
+
+@pytest.mark.parametrize(
+    ("user_name", "sql", "postgres_sql"),
+    [
+        ("filtered", "SELECT id FROM pairs", "SELECT 2"),
+        expect_failure("SELECT id FROM pairs WHERE id = quote", "SELECT 2", "DuckDB's cast rounds the text"),
+        expect_failure(
+            "SELECT percentile_cont(0.25) WITHIN GROUP (ORDER BY id::numeric DESC) FROM pairs",
+            "SELECT 1.75",
+            "a plain numeric has no descending percentile",
+        ),
+        expect_failure(
+            "WITH RECURSIVE t(x) AS (SELECT 1::numeric UNION SELECT x / 2 FROM t WHERE x = 1) "
+            "SELECT min(x) FROM t",
+            "SELECT 0.5",
+            "a recursion cannot compare a plain numeric",
+        ),
+        expect_failure(
+            "SET crossfeed.dialect = 'postgres'; SELECT id FROM pairs WHERE city ILIKE ANY (ARRAY['o%'])",
+            "SELECT 2",
+            "the patterns of an array are not converted under the collation C",
+        ),
+    ],
+)
+def test_query_is_neither_rounded_nor_refused(database, tmp_path, user_name, sql, postgres_sql):
+    database.execute('CREATE TABLE pairs (id int PRIMARY KEY, quote text, city text COLLATE "C")')
+    database.execute("INSERT INTO pairs VALUES (1, '1.4', 'Évora'), (2, '2.0', 'Oslo')")
+    users = {
+        "filtered": UserConfig(password="x", row_filters={"pairs": "id = quote"}),
+        "duckdb": UserConfig(password="x", dialect="duckdb"),
+    }
+    with Gateway(tmp_path, users=users) as gateway, gateway.connect(user=user_name, password="x") as session:
+        view = MaintainedView(SourceTable(database.source).read_rows(), "FROM erp.pairs")
+        serve_view(gateway, "pairs", view)
+        *_, cursor = map(session.execute, sql.split("; "))
+        assert cursor.fetchall() == database.execute(postgres_sql).fetchall()

@@ -21,9 +21,13 @@ _LIKE_OIDS = {
     for type_name in ("text", "bpchar")
     for name, oid in (("like", 1209), ("nlike", 1210))
 }
-# A class other than the digits, embedded options, or a string of flags that ignores case.
+# A class other than the digits, or embedded options.
 _COLLATED_PATTERN = re.compile(r"\\(?![dDnrt])[a-zA-Z]|\[:|\(\?[a-z]|^\*\*\*")
-_FLAGS_PATTERN = re.compile(r"[a-z]*i[a-z]*")
+# A digit after a backslash is a back reference or an octal character.
+_NON_ASCII_PATTERN = re.compile(r"[^\x00-\x7f]|\\\d")
+_TOKEN_PATTERN = re.compile(r"\\.|\[\^?]?(?:\\.|[^]\\])*]", re.DOTALL)
+# Each begins and ends with a range, so that an adjacent hyphen is an error, as it is beside the class.
+_CLASS_MEMBERS = {"s": "\t-\r - ", "w": "0-9A-Z_a-z"}
 
 
 def check_ascii_function(name: str) -> None:
@@ -48,20 +52,43 @@ def convert_ascii_call(call: tree.FunctionCall, catalog: Catalog) -> tree.Functi
         operator = catalog.get_operator(_LIKE_OIDS[name])
         arguments = tuple(convert_case(item, "lower(text)") for item in call.arguments)
         return tree.FunctionCall(call.type, arguments, operator.function, operator.name)
-    subject, *others = call.arguments
-    is_plain = name == "substring" or (
-        "regex" in name and "icregex" not in name and "citext" not in signature
-    )
-    texts = [item for item in others if item.type is TEXT]
-    constants = [item.text or "" for item in texts if isinstance(item, tree.Constant)]
-    flags = constants[2 if name == "regexp_replace" else 1 :]
-    if (
-        not is_plain
-        or len(constants) < len(texts)
-        or any(map(_COLLATED_PATTERN.search, constants[:1]))
-        or any(map(_FLAGS_PATTERN.fullmatch, flags))
-    ):
+    if "citext" in signature or not (name == "substring" or "regex" in name):
         check_ascii_function(name)
-    # Without its offset, a literal gets no slot, so no other pattern shares this analysis.
-    others = [replace(item, offset=-1) if isinstance(item, tree.Constant) else item for item in others]
-    return replace(call, arguments=(subject, *others))
+    subject, *others = call.arguments
+    indexes = [index for index, item in enumerate(others) if item.type is TEXT]
+    texts = [_find_pattern_text(others[index]) for index in indexes]
+    if None in texts:
+        check_ascii_function(name)
+    if texts:
+        pattern, flags = texts[0] or "", "".join(filter(None, texts[2 if name == "regexp_replace" else 1 :]))
+        is_extended_syntax = len(texts) == 1 or (name != "substring" and set(flags) <= set("gic"))
+        if is_extended_syntax and isinstance(constant := others[indexes[0]], tree.Constant) and constant.text:
+            pattern = _TOKEN_PATTERN.sub(_expand_class, pattern)
+            others[indexes[0]] = replace(constant, text=pattern)
+        # PostgreSQL adds the other case of each letter of the pattern, which is ASCII for an ASCII letter.
+        ignores_case = "icregex" in name or "i" in flags
+        if _COLLATED_PATTERN.search(pattern) or (ignores_case and _NON_ASCII_PATTERN.search(pattern)):
+            check_ascii_function(name)
+    return replace(call, arguments=(subject, *map(_remove_slots, others)))
+
+
+def _find_pattern_text(value: tree.Scalar) -> str | None:
+    """Return the text of a constant, or of the constant pattern of a `SIMILAR TO` without `ESCAPE`."""
+    if isinstance(value, tree.FunctionCall) and value.function.signature == "similar_to_escape(text)":
+        [value] = value.arguments
+    return (value.text or "") if isinstance(value, tree.Constant) else None
+
+
+def _remove_slots(value: tree.Scalar) -> tree.Scalar:
+    """Without its offset, a literal gets no slot, so no other pattern shares this analysis."""
+    if isinstance(value, tree.FunctionCall) and value.type is TEXT:
+        return replace(value, arguments=tuple(map(_remove_slots, value.arguments)))
+    return replace(value, offset=-1) if isinstance(value, tree.Constant) else value
+
+
+def _expand_class(token: re.Match[str]) -> str:
+    """Return `token`, which is an escape or a bracket expression, with the ASCII members of its classes."""
+    if token[0].startswith("["):
+        return re.sub(r"(?s)\\(.)", lambda escape: _CLASS_MEMBERS.get(escape[1], escape[0]), token[0])
+    members = _CLASS_MEMBERS.get(token[0][1].lower())
+    return f"[{'^' * token[0].isupper()}{members}]" if members else token[0]
