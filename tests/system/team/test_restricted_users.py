@@ -75,7 +75,7 @@ def test_status_page_needs_a_user_who_may_read_every_view(shop):
     for path in ("", "status.json"):
         assert [request_page(path, login) for login in (None, "emea:x", "analyst:y", "nobody:x")] == [401] * 4
         wait_until(lambda path=path: request_page(path, "analyst:x") == 200)
-    assert request_page("health/live") == 200
+    assert request_page("health/live") == request_page("metrics") == 200
 
 
 @pytest.mark.parametrize("has_restart", [False, True])
