@@ -32,6 +32,10 @@ From the independent testers and the developers. Each is a suspicion from readin
   A filter that moves into the SQL in the same restart as the upgrade from 0.4.0 has no stored grant. While `dbt --full-refresh` has dropped a filtered view, its user's other views may be denied.
 - **Catalog.** While a broken view's source was silent, an edit of another view took 31 s, probably behind the retries of its plan. One view that cannot be planned fails `crossfeed explain` for all.
   A view that is dropped and created again after a reload may take an older mirror. A rollup keeps its wrong row if release 0.4.0 reloaded its input. Exports of a reader that an edit leaves behind.
+- **Restores.** A host whose clock is behind by more than the backup's age lowers `withheld_until`, and so may publish the backup's rows. A coordinator that dies after it has deleted the last withheld group,
+  and before a new group's first commit, forgets that time. A takeover of capture while one extra bucket is down. A restore with lookups, or of a Valkey cluster, Delta or Iceberg.
+  In one of seven starts, an idle shard kept objects for 120 s: its backfill may have begun and ended between two collections of garbage.
+  Routed updates of MongoDB documents without a shard key may cause a repair once capture is further behind than the snapshot history.
 - **Backups.** An old etcd that returns with its nodes, or a replaced machine that was only cut off. `drop` in a `cp -a` copy of the directory may take the running pipeline's slot.
   A backup target that is never pruned mixes the branches of two restores. `reloaded_views` is cleared at the first plan, so an edit during a reload may copy a wrong mirror.
   `drop --view` of a file's view that a statement's view reads. The loss of the extra bucket that has the marker. A rolling upgrade with an old standby coordinator.

@@ -8,11 +8,13 @@ import pymongo
 import pytest
 
 from crossfeed.config.loader import load_config
-from crossfeed.storage.history import list_history_copies
+from crossfeed.storage.history import GENERATIONS_PER_ERA, list_history_copies
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import ShardId, read_capture_records, read_view_snapshot
+from crossfeed.testbed.clickhouse import ClickHouseServer
 from crossfeed.testbed.servers import MongoServer
 from tests.cli.support import run_command
+from tests.sources.clickhouse.database import Database
 from tests.system.rebuild.support import ObservedPipeline
 
 pytestmark = [pytest.mark.system, pytest.mark.slow]
@@ -32,11 +34,12 @@ class CopiedPipeline(ObservedPipeline):
         self.write_config("hubs", "shipments")
         super().__init__(directory / "crossfeed.toml", worker_count=1)
 
-    def write_config(self, *view_names):
+    def write_config(self, *view_names, **other_views):
         sections = ['[storage]\nurl = "data"\nlocal_directory = "state"']
         sections.append(f'[sources.tms]\ntype = "mongodb"\nurls = ["{self._source_url}"]')
         sections += [f'tables.{name}.columns.value = "INTEGER"' for name in ("hubs", "shipments")]
-        sections += [f'[views.{name}]\nsql = "SELECT value FROM tms.{name}"' for name in view_names]
+        views = {name: f"SELECT value FROM tms.{name}" for name in view_names} | other_views
+        sections += [f'[views.{name}]\nsql = "{sql}"' for name, sql in views.items()]
         (self.directory / "crossfeed.toml").write_text("\n".join(sections))
 
     def open_storage(self):
@@ -59,13 +62,13 @@ class CopiedPipeline(ObservedPipeline):
         )
         subprocess.run(["cp", "-a", *(source_directory / name for name in names), target_directory])
 
-    def restore_backup(self):
+    def restore_backup(self, shipments_sql="SELECT value FROM tms.shipments"):
         """Return the output of `crossfeed restore`, after the start of the restored pipeline."""
         self.kill()
         for name in ("data", "state"):
             shutil.rmtree(self.directory / name)
         shutil.copytree(self.directory / "backup", self.directory / "data")
-        self.write_config("hubs", "shipments")
+        self.write_config("hubs", shipments=shipments_sql)
         result = run_command("restore", self.config_path, "--yes")
         assert result.returncode == 0, result.stdout
         self.start()
@@ -152,3 +155,84 @@ def test_subscription_resumes_after_the_loss_of_the_metadata(pipeline):
     pipeline.restore_backup()
     pipeline.wait_for_value(1)
     assert fetch_version(f"AFTER {version}") > version
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_view_with_a_blocked_edit_is_served_after_a_restore(pipeline):
+    sql = "SELECT CAST('x' || value AS INTEGER) AS value FROM tms.shipments"
+    pipeline.write_config("hubs", shipments=sql)
+    pipeline.reload()
+    pipeline.wait_for(lambda: len(pipeline.list_builds("shipments")) == 2)
+    served_build, _ = pipeline.list_builds("shipments")
+    pipeline.kill()
+    pipeline.copy_objects(VIEW_DIRECTORIES + CAPTURE_DIRECTORIES)
+    pipeline.restore_backup(sql)
+    pipeline.wait_for(lambda: pipeline.query("SELECT value FROM hubs"))
+    assert served_build in pipeline.read_views().catalog.collect_view_names()
+    pipeline.wait_for_value(0)
+
+
+@pytest.fixture(scope="module")
+def restored_numbers(tmp_path_factory):
+    """A view's version and generation after the restore of an incomplete backup, and then a complete one."""
+    directory, numbers = tmp_path_factory.mktemp("restores"), []
+    query = (
+        "SELECT v.version, p.generation FROM crossfeed.views v JOIN crossfeed.positions p USING (view_name) "
+        "WHERE view_name = 'shipments' AND v.status = 'fresh'"
+    )
+    with MongoServer(directory / "mongodb") as server, CopiedPipeline(directory, server.url) as pipeline:
+        pipeline.wait_for_value(0)
+        pipeline.wait_for(lambda: not pipeline.read_capture().backfills)
+        pipeline.kill()
+        pipeline.copy_objects([*VIEW_DIRECTORIES, "records"])  # The shard needs no segment any more.
+        _, name = list_history_copies(pipeline.open_storage().objects)[-1]
+        last_copy = next((directory / "backup").glob(f"*/{name}"))
+        for data in (b"", last_copy.read_bytes()):
+            last_copy.write_bytes(data)
+            pipeline.restore_backup()
+            [(version, generation)] = pipeline.wait_for(lambda: pipeline.query(query))
+            numbers.append({"version": version, "generation": generation})
+    return numbers
+
+
+def test_reload_gives_a_shard_without_segments_a_new_generation(restored_numbers):
+    assert restored_numbers[0]["generation"] >= GENERATIONS_PER_ERA
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+@pytest.mark.parametrize("column", ["version", "generation"])
+def test_number_stays_above_a_reload_that_the_backup_lacks(restored_numbers, column):
+    first, second = restored_numbers
+    assert second[column] >= first[column]
+
+
+def test_clickhouse_position_stays_above_the_polls_that_the_backup_lacks(tmp_path):
+    def wait_for_poll(min_poll_number):
+        query = "SELECT generation, split_part(position, ':', 1)::bigint FROM crossfeed.positions"
+        return pipeline.wait_for(lambda: [r for r in pipeline.query(query) or () if r[1] >= min_poll_number])[
+            0
+        ]
+
+    with ClickHouseServer(tmp_path / "server") as server:
+        Database(server.url).create_rates(1)
+        (config_path := tmp_path / "crossfeed.toml").write_text(
+            'storage = {url = "data", local_directory = "state"}\n'
+            'views.rates.sql = "SELECT id FROM warehouse.rates"\n'
+            f'[sources.warehouse]\ntype = "clickhouse"\nurls = ["{server.url}"]\n'
+            'poll_interval_seconds = 0.2\ntables.rates.primary_key = ["id"]'
+        )
+        with ObservedPipeline(config_path, worker_count=1) as pipeline:
+            wait_for_poll(0)
+            pipeline.kill()
+            shutil.copytree(tmp_path / "data", tmp_path / "backup")
+            pipeline.start()
+            served = wait_for_poll(wait_for_poll(0)[1] + 30)
+            pipeline.kill()
+            for name in ("data", "state"):
+                shutil.rmtree(tmp_path / name)
+            (tmp_path / "backup").rename(tmp_path / "data")
+            result = run_command("restore", config_path, "--yes")
+            assert result.returncode == 0, result.stdout
+            pipeline.start()
+            generation, poll_number = wait_for_poll(0)
+    assert generation == served[0] and poll_number > served[1]

@@ -19,10 +19,16 @@ A backup records nothing of the lost commits, and looks exactly like current obj
 
 **Fix.** The command takes the coordinator's epoch from the clock, and a first version starts above the epoch, rounded down to 1,000. It sets every output to `Building`. A view is published only once all its cursors' `complete_at` exceed
 every stored one, which takes a probe of each source by a new session. The tester's script now ends with 55000 at the resumption, which it reports as a failure of its harness.
+The tester of the restore fixes confirmed that the script is wrong: its subscriber had version 12, the restored view had 359,921,910,001, and 55000 is the documented answer for a version that this history has not sent. Its control passes.
 
 **Cost.** After `crossfeed restore`, also of current objects, a view cannot be queried while its source is down or it has an error. A view that is edited before it is published again is scanned, unless its group has the mirrors.
 The automatic recovery from a backup of the metadata does neither.
 
 **Not covered.** A generation that rose after the backup is unknown, so the restored shard can show a lower one, with current rows. Versions can be lower, though not equal, if the lost history began an era, or dropped the view after another restore.
+
+Both stay open, and no fix was built. A backup has no trace of the later numbers, so only the clock could outrank them. An era has 10⁶ generations, which is too few for a clock, and a higher generation causes a repair.
+Versions would need the clock's term to exceed those of eras and drops, which changes all three. **Expected failure:** `test_number_stays_above_a_reload_that_the_backup_lacks`, for each of the two.
+
+Later finds: [three more ways back](restore-still-takes-reads-back.md), and [an unfinished edit](restore-during-an-edit.md).
 
 **Tests:** tests/cli/test_restore_running_copy.py.

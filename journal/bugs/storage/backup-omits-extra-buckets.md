@@ -6,5 +6,6 @@
 
 **Fix.** The manual says to copy every bucket. `restore` names `extra_buckets` if it finds a part of a pipeline, or another number of buckets than the pipeline had.
 The tester's script still copies one bucket, and so still fails: two thirds of its objects exist nowhere. Its control is the new procedure.
+The tester of the restore fixes confirmed that the script is wrong: it follows the former manual, `restore` refuses its copy with the new message, and its control restores exact rows.
 
 **Test:** `test_restore_names_extra_buckets_if_the_marker_is_missing`.

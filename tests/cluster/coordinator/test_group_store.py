@@ -18,7 +18,7 @@ from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.storage.encoding import Extent
-from crossfeed.storage.group_record import NO_STORED_VIEW, Live
+from crossfeed.storage.group_record import NO_STORED_VIEW, GroupRecord, Live
 from crossfeed.storage.layers import Piece, PieceKind
 from crossfeed.storage.manifest import read_added_layers, read_manifest
 from crossfeed.storage.metadata_store import ABSENT, SqliteMetadataStore
@@ -26,10 +26,12 @@ from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
     CaptureRecord,
+    Catalog,
     Cursor,
     ShardId,
     Stream,
     ViewRecord,
+    ViewSnapshot,
     get_view_key,
     read_view_snapshot,
 )
@@ -199,3 +201,12 @@ def test_commits_that_wait_for_a_full_bucket_leave_a_thread_for_the_catalog(tmp_
             await commits
 
     asyncio.run(run_beside_commits())
+
+
+def test_group_that_is_added_after_a_restore_is_withheld_like_the_others(tmp_path):
+    metadata, objects = SqliteMetadataStore(tmp_path / "metadata"), LocalObjectStore(tmp_path)
+    storage = PipelineStorage("pipeline", metadata, objects)
+    groups = {1: GroupRecord(1, 1), 2: GroupRecord(2, 1, withheld_until=5.0)}
+    views = ViewSnapshot(Catalog(), {}, groups=groups)
+    records = [open_group_record(storage, views, group, 2).value for group in (1, 2, 3)]
+    assert [record.withheld_until for record in records] == [0.0, 5.0, 5.0]

@@ -26,8 +26,10 @@ from crossfeed.cluster.runtime.lease import (
 )
 from crossfeed.cluster.runtime.restoration import (
     list_capture_objects,
+    list_copied_shards,
     restore_capture_records,
     restore_export_records,
+    skip_poll_numbers,
     withhold_views,
 )
 from crossfeed.cluster.transport.messages import Attempt
@@ -174,10 +176,12 @@ def _restore_records(storage: PipelineStorage, state: HistoryState) -> None:
         _logger.error("the records cannot be restored from the objects: %s", error.message)
         metadata.commit_transaction({}, {HISTORY_KEY: msgspec.msgpack.encode(HistoryRecord(record.era + 1))})
         return
-    encoded = {shard_id.key: msgspec.msgpack.encode(item) for shard_id, item in captures.items()}
+    encoded = {}
     if state.is_restore_requested:
+        captures = {shard_id: skip_poll_numbers(item) for shard_id, item in captures.items()}
         groups = withhold_views(read_view_snapshot(metadata), captures.values(), time.time())
-        encoded |= {get_view_key(item.group): encode_group_record(item) for item in groups}
+        encoded = {get_view_key(item.group): encode_group_record(item) for item in groups}
+    encoded |= {shard_id.key: msgspec.msgpack.encode(item) for shard_id, item in captures.items()}
     _replace_records(metadata, [CAPTURE_RECORD_PREFIX], encoded)
     _finish_recovery(metadata, record)
     _logger.warning("%s. Its records have been restored from the objects", _CAUSE)
@@ -216,7 +220,7 @@ def _reset_records(storage: PipelineStorage, state: HistoryState) -> None:
     metadata, objects, record = storage.metadata, storage.objects, state.record
     epoch = compute_clock_number(record.era) if state.is_restore_requested else record.era * NUMBERS_PER_ERA
     _release_leases(metadata, epoch, epoch)
-    listed_ids = list_capture_objects(objects).keys()
+    listed_ids = list_capture_objects(objects).keys() | list_copied_shards(objects)
     for shard_id in listed_ids | read_capture_records(metadata).keys():
         _reset_capture_record(storage, shard_id, record.era)
     directories = {name.split("/")[2] for name in objects.list_names(VIEW_RECORD_PREFIX)}

@@ -27,7 +27,7 @@ from crossfeed.model.errors import UnreadableObjectError
 from crossfeed.storage.encoding import read_header
 from crossfeed.storage.export_record import EXPORT_RECORD_PREFIX, ExportRecord
 from crossfeed.storage.group_record import Building, GroupRecord
-from crossfeed.storage.history import EPOCH_MARGIN, HistoryRecord
+from crossfeed.storage.history import EPOCH_MARGIN, HistoryRecord, compute_clock_number
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.record_copies import RecordCopy, list_record_copies
 from crossfeed.storage.records import CAPTURE_RECORD_PREFIX, CaptureRecord, ShardId, ViewSnapshot
@@ -47,6 +47,12 @@ def list_capture_objects(objects: ObjectStore) -> dict[ShardId, set[str]]:
     return names
 
 
+def list_copied_shards(objects: ObjectStore) -> set[ShardId]:
+    """Return the shards whose records have a copy. An idle one may have no other object."""
+    paths = (key.split("/") for key in list_record_copies(objects, CAPTURE_RECORD_PREFIX))
+    return {ShardId(source, int(shard)) for _, source, shard in paths}
+
+
 def restore_capture_records(
     objects: ObjectStore, views: ViewSnapshot, history_copy: HistoryRecord
 ) -> dict[ShardId, CaptureRecord]:
@@ -64,8 +70,7 @@ def restore_capture_records(
         return replace(record, writer=max([record.writer, *writers]) + EPOCH_MARGIN)
 
     names, copies = list_capture_objects(objects), list_record_copies(objects, CAPTURE_RECORD_PREFIX)
-    paths = [key.split("/") for key in copies]
-    shard_ids = list(names.keys() | {ShardId(source, int(shard)) for _, source, shard in paths})
+    shard_ids = list(names.keys() | list_copied_shards(objects))
     records = zip(shard_ids, map_in_threads(restore_record, shard_ids, _THREAD_COUNT), strict=True)
     captures = {shard_id: record for shard_id, record in records if record}
     if shard_id := _find_missing_log(views, captures):
@@ -114,6 +119,14 @@ def catch_up_export_record(
     heads = {**stored.missing_heads, stored.table_id: stored.head} if stored else {}
     head = heads.get(copied.table_id)
     return stored if head and head.table_version >= copied.head.table_version else copied
+
+
+def skip_poll_numbers(record: CaptureRecord) -> CaptureRecord:
+    """Return `record` with an offset above those that a backup lacks, if that offset only counts polls."""
+    if record.source_type != "clickhouse" or (checkpoint := record.checkpoint) is None:
+        return record
+    position = replace(checkpoint.position, offset=max(checkpoint.position.offset, compute_clock_number(0)))
+    return replace(record, checkpoint=replace(checkpoint, position=position))
 
 
 def withhold_views(views: ViewSnapshot, captures: Collection[CaptureRecord], now: float) -> list[GroupRecord]:

@@ -60,8 +60,12 @@ def open_group_record(
     """Continue the group's record in `views`, which was read after the fencing.
 
     A new group's first commit creates it. A write here would block the catalog while the bucket is full.
+    After a restore it is withheld like the others, since it may start from their rows, or from their logs.
     """
-    record = replace(views.groups.get(group) or GroupRecord(group, epoch), epoch=epoch)
+    if (record := views.groups.get(group)) is None:
+        withheld_until = max((item.withheld_until for item in views.groups.values()), default=0.0)
+        record = GroupRecord(group, epoch, withheld_until=withheld_until)
+    record = replace(record, epoch=epoch)
     revision = views.record_revisions.get(group, ABSENT)
     return OwnedRecord(storage.metadata, get_view_key(group), record, revision, encode_group_record)
 
