@@ -5,9 +5,12 @@ import re
 
 import pytest
 
+from crossfeed.serving.admission import Cancellation
+from crossfeed.serving.node_state import NodeState, ReaderField
 from crossfeed.serving.scan import joins, rows
 from crossfeed.serving.store.buffers import BufferPool
 from tests.serving.execution.test_local_queries import ComparedViews
+from tests.serving.work import build_queue
 
 KEYS_SQL = """
     SELECT i AS id, k::{0} AS number, (k / 2)::DECIMAL(12,{1}) AS price, 'key ' || k AS name,
@@ -92,3 +95,17 @@ def test_semi_join_after_a_range_join_keeps_nulls(views):
     condition = "l.id < r.id + 2 AND l.id > r.id - 2 AND (l.number IS NULL OR r.number IS NULL)"
     for kind in ("INNER", "SEMI", "LEFT", "ANTI", "FULL"):
         assert views.check_query(f"SELECT l.number FROM large l {kind} JOIN large r ON {condition}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a join reserves memory only for DuckDB")
+def test_memory_is_reserved_before_the_keys_are_read(views, monkeypatch):
+    def open_stream(*arguments):
+        reserved_sizes.append(state.own[ReaderField.RESERVED_BYTES])
+        return rows.RowStream(*arguments)
+
+    monkeypatch.setattr("crossfeed.serving.work_classes.MAX_UNRESERVED_BYTES", 1000)
+    monkeypatch.setattr(joins, "RowStream", open_stream)
+    state, reserved_sizes = NodeState(), []
+    with build_queue(state).hold_slot(Cancellation()):
+        views.check_query("SELECT count(*) FROM orders a JOIN orders b ON a.id = b.id WHERE a.amount < 40")
+    assert reserved_sizes[0] >= 8 * 100_000
