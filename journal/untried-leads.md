@@ -59,3 +59,8 @@ From the independent testers and the developers. Each is a suspicion from readin
 - **Source types.** A view's array of an enum is `text[]`, so a row filter such as `NOT list_contains(levels, 'secret')` still admits all rows once that label is renamed, and `unnest` of it sorts as text.
   `json_group_object` of a plain `numeric` printed 100 as `100.0`, so it may lose digits. `crossfeed check` passes a stored plan whose SQL the planner now refuses, and such a view's next rebuild was not tried.
   A correlated subquery on a `GROUP BY` key that is a plain `numeric` failed with 42703. Untried: MySQL's collations in queries and filters, domains, ties in `ASOF JOIN`, and an enum's DDL during a subscription or with query nodes.
+- **Split transactions,** from the tester of the step fixes. Splits of several shards or sources can overlap, as slices do in STALL-7, and a view that reads them all is live only in a version that ends every one.
+  Under repeated large transactions, such views had no version for 19 to 26 s while their group made several. The cores were overloaded, and no control run finished. A limit on beginning a split while an older one lasts would bound that.
+  Not tried during a split: a backup and its restore, an export, a source's failover, a change of `shard_count`, and any source other than PostgreSQL.
+- **Workers,** from the same tester. An internal error that repeats because of one host, such as its limit on open files, counts as a `DataError`, which can start a repair. A replica's CPU time is its whole process's,
+  so a stalled replica may be hidden while another group computes on that worker.
