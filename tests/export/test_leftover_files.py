@@ -15,6 +15,7 @@ from crossfeed.model.errors import ConfigError, FencedError, TransientError
 from crossfeed.storage.export_record import ExportRecord, get_export_key
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.owned_record import OwnedRecord, read_record
+from crossfeed.storage.record_copies import list_record_copies
 from tests.export.readers import count_text_rows, read_with_deltalake
 from tests.export.views import RandomView
 
@@ -117,6 +118,8 @@ def test_exporter_with_a_restored_record_keeps_the_files_of_later_versions(
         original.export_latest_version()
     files = list_data_files(export)
     OwnedRecord.acquire(storage.metadata, key, ExportRecord, lambda _: backup)
+    # As in a backup of the objects. Otherwise the exporter would take the later record from them.
+    storage.objects.delete([item.name for item in list_record_copies(storage.objects, key)[key]])
     restored = TableExporter(storage, "view", export, 2)
     for _ in range(2):
         with pytest.raises(ConfigError, match="another writer"):

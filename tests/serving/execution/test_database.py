@@ -56,7 +56,8 @@ def test_version_without_a_time_has_no_bound_on_its_lag(gateway):
 
 
 def test_gateway_that_has_not_read_the_coordinators_clock_has_no_bound_on_the_lag(gateway):
-    gateway.database.set_status(build_status(complete_at=1e10))  # The gateway's own clock is behind that.
+    gateway.database.set_status(build_status(complete_at=1e10))
+    gateway.context.get_time = lambda: 1e10 - 0.5  # Within the error of its estimate.
     sql = "SELECT DISTINCT s.lag_seconds, v.lag_seconds, v.status FROM crossfeed.shards s, crossfeed.views v"
     with gateway.connect() as connection:
         assert connection.execute(sql).fetchall() == [(0, 0, "fresh")]
