@@ -56,8 +56,7 @@ From the independent testers and the developers. Each is a suspicion from readin
   Calls that build huge values reached 2,392 MiB under 1,500 MB before their 53200, which twice took over 20 s, and failed one of 580 concurrent queries.
   A statement or portal of the extended protocol is not checked for a later dialect. A fragment that ends its reader is repeated on three more, which interrupts their other fragments.
   `SET memory_limit` in the watchdog catches only DuckDB's `OutOfMemoryException`, so another error, as on a full disk, may end the reader. A cancel during a call that allocates a shared result.
-- **Source types.** A view's array of an enum is `text[]`, so a row filter such as `NOT list_contains(levels, 'secret')` still admits all rows once that label is renamed, and `unnest` of it sorts as text.
-  `json_group_object` of a plain `numeric` printed 100 as `100.0`, so it may lose digits. `crossfeed check` passes a stored plan whose SQL the planner now refuses, and such a view's next rebuild was not tried.
+- **Source types.** `json_group_object` of a plain `numeric` printed 100 as `100.0`, so it may lose digits. `crossfeed check` passes a stored plan whose SQL the planner now refuses, and such a view's next rebuild was not tried.
   A correlated subquery on a `GROUP BY` key that is a plain `numeric` failed with 42703. Untried: MySQL's collations in queries and filters, domains, ties in `ASOF JOIN`, and an enum's DDL during a subscription or with query nodes.
 - **Split transactions,** from the tester of the step fixes. Splits of several shards or sources can overlap, as slices do in STALL-7, and a view that reads them all is live only in a version that ends every one.
   Under repeated large transactions, such views had no version for 19 to 26 s while their group made several. The cores were overloaded, and no control run finished. A limit on beginning a split while an older one lasts would bound that.

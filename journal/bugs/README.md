@@ -32,6 +32,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 
 ## cluster
 
+- [STALL-2: a backlog or a large transaction delayed every other source (open in part)](cluster/backlog-delays-other-sources.md)
 - [A superseded build removed its successor's confirmation barrier](cluster/barrier-of-two-builds.md)
 - [A build that an error blocked retained the whole log](cluster/blocked-build-retains-the-log.md)
 - [A frozen build published versions without one table's changes](cluster/capture-ahead-of-the-catalog.md)
@@ -46,9 +47,14 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ROW-12: one schema's views never learned an enum value](cluster/enum-in-second-schema.md)
 - [A mirror whose lookups outran the history was widened only by chance](cluster/expired-history-reported-late.md)
 - [Faults of views that fail in, join or leave a group](cluster/groups-under-test.md)
+- [STALL-3: after an outage, planning read segment headers one at a time](cluster/headers-delay-recovery.md)
+- [STALL-6: an unexpected exception in a worker stopped its whole group](cluster/internal-error-stops-a-group.md)
+- [HANG-2: An invalid edit of a view with `served = false` was accepted while its reader was broken](cluster/invalid-edit-of-an-unserved-view.md)
+- [STALL-14: late steps and late failures reloaded ranges (open in part)](cluster/late-steps-reload-ranges.md)
 - [Leads about the cluster and the storage](cluster/leads-cluster-and-storage.md)
 - [STOP-10 and LIMIT-8: a lookup that could not succeed stopped the whole view](cluster/locked-table-stops-view.md)
 - [ANS-8: a new coordinator without query nodes left the views fresh](cluster/no-query-node.md)
+- [STALL-1: noisy hosts restarted a large step for as long as the noise lasted](cluster/noisy-workers-restart-a-step.md)
 - [A partitioned worker had all of its peers quarantined](cluster/partitioned-worker-quarantines-its-peers.md)
 - [Pipelined versions kept a new view from being published](cluster/pipelining-starves-a-new-view.md)
 - [A capture's takeover made a pre-filtered view read its table again](cluster/postponed-lookups-after-a-takeover.md)
@@ -58,6 +64,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [LIMIT-3: each view had its own query budget in the coordinator](cluster/query-cap-per-view.md)
 - [ROW-15 and ROW-26: no lower bound on positions survived the removal of a view](cluster/readded-view-moves-backward.md)
 - [DATA-12, QUERY-9: A view and its reader were `fresh` in one group, and disagreed](cluster/reader-keeps-an-old-definition.md)
+- [DATA-12, DATA-14: A rollup disagreed with its reloaded input, or stayed `stale` after an upgrade](cluster/reader-of-a-reloaded-view.md)
 - [A rebuild copied another view's wrong mirror](cluster/rebuild-copies-wrong-mirror.md)
 - [Harmless DDL beside a late log made a lookup mirror full](cluster/rejected-snapshots-widen-a-mirror.md)
 - [ROW-13: a retyped column kept its old plan](cluster/retyped-column.md)
@@ -110,7 +117,9 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 
 ## iceberg
 
+- [HANG-7, HANG-8, OTHER-4: a token request, a codec or one table stopped more than itself](iceberg/errors-of-the-library.md)
 - [DATA-15: views kept wrong values of imported Iceberg files](iceberg/imported-files.md)
+- [A new manifest hid the rewrite of an imported file](iceberg/new-manifest-hid-a-rewritten-file.md)
 - [DATA-22: a version had half of a commit to several Iceberg tables](iceberg/split-commit.md)
 
 ## mongodb
@@ -122,6 +131,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A write that was sent directly to a MongoDB shard left wrong rows](mongodb/direct-write-to-a-shard.md)
 - [A dropped database stopped the check of a restarted MongoDB shard](mongodb/dropped-database-stops-oplog-scan.md)
 - [ROW-10: a forced failover to a late member raised no gap](mongodb/forced-failover.md)
+- [HANG-6: one long array made every repair and `verify` fail](mongodb/long-array-blocked-repairs.md)
 - [ROW-23: a lookup through `mongos` found nothing after `dropDatabase`](mongodb/lookup-after-drop-database.md)
 - [LIMIT-2: a pushed condition replaced a lookup's keys](mongodb/lookup-filter.md)
 - [STOP-8 and LIMIT-7: a document that had no snapshot stopped its source](mongodb/no-snapshot-at-position.md)
@@ -129,7 +139,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A post-image can have another field order than its document (fixed within the server's history)](mongodb/post-image-field-order.md) *(superseded in part)*
 - [A post-image has a moved field twice, which gave a column its old value](mongodb/post-image-has-a-moved-field-twice.md)
 - [After `removeShard`, each commit took 10 s to appear](mongodb/removed-shard.md)
-- [A shard that was restored before its migration committed lost the chunk unnoticed](mongodb/restore-before-a-migration-commits.md)
+- [A shard that was restored before its migration committed lost the chunk unnoticed](mongodb/restore-before-a-migration-commits.md) *(superseded in part)*
 - [ROW-35: the restore of one MongoDB shard could go unnoticed](mongodb/restore-of-one-shard.md) *(superseded in part)*
 - [DATA-22: a restore was missed while a migration's donor was suspended](mongodb/restore-while-a-donor-is-suspended.md)
 - [A restored MongoDB shard could lose a migrated chunk unnoticed](mongodb/restored-shard-loses-migrated-chunk.md) *(superseded in part)*
@@ -144,12 +154,15 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 
 - [DATA-9: a MySQL 9.6 replica of an older primary lost cascaded changes](mysql/cascade-on-replica.md)
 - [DATA-8: capture stayed on the old server when the URL moved to a copy of its disk](mysql/disk-copy.md)
+- [MariaDB with `encrypt_binlog` was repaired in a loop](mysql/encrypted-mariadb-log.md)
 - [DATA-6: a failover replayed a replica's old transaction over newer rows](mysql/errant-transaction.md)
 - [A column that was dropped and added again elsewhere shifted the captured ones](mysql/moved-column.md)
 - [MySQL and Iceberg: cases from other tools' bug reports](mysql/public-reports.md) *(superseded in part)*
 - [DATA-7: a reset of the binary log lost commits while the view was fresh](mysql/reset-binary-log.md)
 - [MySQL: statements that the log reader misclassified](mysql/statements-in-comments.md)
 - [A switchover made wait_for return early, and its reversal lost commits](mysql/switchover.md)
+- [The scan of InnoDB's table ids stopped a MySQL source](mysql/table-id-scan-stopped-the-source.md)
+- [OTHER-4: plain InnoDB tables were refused for their options](mysql/table-options-were-refused.md)
 - [LEAK-5: MySQL's default allowed plaintext and verified no certificate](mysql/tls-default.md)
 - [DATA-22: a TRUNCATE under sql_log_bin = 0 was missed](mysql/unlogged-truncate.md)
 
@@ -182,6 +195,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A view whose SQL is now refused kept publishing wrong rows](operations/refused-view-kept-its-old-plan.md)
 - [`status` showed a removed shard's capture as missing](operations/removed-capture-shown-as-missing.md)
 - [LIMIT-4: SIGHUP with an unedited older file undid a later apply](operations/sighup-reverts-applied-revision.md)
+- [QUERY-11, OTHER-5, OTHER-6: a false "has stopped", hidden figures, and a key that `drop` left](operations/small-faults-of-status-and-drop.md)
 - [ANS-9: the status was wrong after a restart or pause of the coordinator](operations/status-after-coordinator-faults.md)
 - [SEC-7: the status endpoint showed source values to any machine](operations/status-endpoint.md)
 - [LEAK-5: the status page showed anyone the causes that gateways hide](operations/status-page-had-no-login.md)
@@ -190,7 +204,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [An upgrade kept a wrong plan over JSON in a text column](operations/upgrade-keeps-json-text-plan.md)
 - [A view stayed stopped after the upgrade that fixed its stop](operations/upgrade-keeps-unneeded-error.md)
 - [One unreachable source delayed an upgrade by a timeout for each view](operations/upgrade-with-unreachable-source.md)
-- [An upgraded view was fresh with the rows of an earlier release](operations/upgraded-views-were-fresh-with-old-rows.md)
+- [An upgraded view was fresh with the rows of an earlier release](operations/upgraded-views-were-fresh-with-old-rows.md) *(superseded in part)*
 - [DATA-22: wrong rows of earlier releases survived an upgrade](operations/wrong-values-survived-an-upgrade.md)
 
 ## planner
@@ -219,9 +233,11 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [An error in a partition key was hidden if the key was only a condition](planner/partition-key-as-a-condition.md)
 - [A comparison of plain text beside a nested enum or citext was refused](planner/plain-field-beside-a-source-type.md)
 - [Range joins multiplied if their date came from a dimension](planner/range-join-through-dimension.md)
+- [A median, a default or a recursion was rounded after a cast to `numeric`](planner/rounded-casts-to-numeric.md)
 - [DATA-21: text was rounded beside a `DECIMAL`, and the collation `C` folded all letters](planner/rounded-text-and-ascii-case.md)
 - [Solving a difference from the clock dropped its failures](planner/solved-clock-differences.md)
 - [A string literal beside a column stopped the view](planner/string-literal-in-macro.md)
+- [A text column beside an integer is rounded](planner/text-beside-an-integer.md)
 - [DATA-13: a reader of a view had other winners of ties than the view](planner/ties-in-a-view-that-others-read.md)
 - [A union of two enums kept its order after one gained a label](planner/union-of-equal-enums.md)
 
@@ -231,6 +247,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [ROW-3: attaching a partitioned table loses its rows](postgres/attach-subpartitioned-table.md)
 - [A partition that was attached just before a crash of the source was never read](postgres/attachment-before-crash.md)
 - [A `bpchar` without a length lost its trailing spaces](postgres/bpchar-padding.md)
+- [An open bulk load counted as harmful DDL](postgres/bulk-load-counted-as-ddl.md)
 - [A standby that has caught up is not awaited while views are being created, so a failover removes served rows](postgres/caught-up-standby-was-not-awaited.md)
 - [ROW-6: a repair in a LATIN1 database deletes rows](postgres/checksums-in-parallel-workers.md)
 - [A commit was served before its synchronous standby had confirmed it](postgres/commit-served-before-its-synchronous-standby.md)
@@ -311,21 +328,25 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A rebuild waits while an unused column differs between shards](postgres/unused-column-differs-between-shards.md)
 - [After an upgrade, a partition with rows still counted as empty](postgres/upgrade-partition-counts-as-empty.md)
 - [An unchanged filter counted as insufficient after an upgrade](postgres/upgraded-filter-during-vacuum.md)
+- [Behind one host name, `wait_for` followed the former primary](postgres/wait-for-behind-one-host-name.md)
 - [DATA-19: `wait_for` returned without a commit on the new primary](postgres/wait-for-followed-a-former-primary.md)
 - [ROW-31: `xml` had other text in the log than in a scan](postgres/xml-text.md)
 
 ## serving
 
+- [MEMORY-5: abandoned resumptions filled the connections](serving/abandoned-resumptions.md)
 - [ANS-20: a stopped view reported an age of decades](serving/age-of-stopped-view.md)
 - [MEMORY-3: a query with LIMIT 5 took a reader to 5 GB](serving/batch-of-one-long-value.md)
 - [ANS-3: the retry of a canceled FETCH skipped rows](serving/canceled-fetch.md)
 - [A review of the change log and of the search for the first groups found no wrong row](serving/change-log-and-top-groups-review.md)
+- [LEAK-2: A changed row filter showed hidden rows after a rollback, or denied its view for good](serving/changed-row-filters.md)
 - [Results and formatting functions lacked the padding of `char(n)`](serving/char-padding-on-read.md)
 - [Patterns in queries did not see the padding of `char(n)`](serving/char-patterns-in-queries.md) *(superseded in part)*
 - [A client's file error restarted the gateway's PostgreSQL](serving/client-file-error-restarts-postgres.md)
 - [After the clock steps forward, a view that is 13 s behind is `fresh` with a lag of 0](serving/clock-step-hid-a-backlog.md)
 - [The text 'today' became a date](serving/clock-word-as-text.md)
 - [ANS-24: a computed `now` had the statement's time](serving/computed-clock-word.md)
+- [Concurrent joins fail with 53200 instead of waiting (open)](serving/concurrent-joins-exceed-budget.md)
 - [A restarted gateway answered from an earlier version](serving/confirmation-barrier.md)
 - [ANS-18: state that outlives a statement differed from PostgreSQL's](serving/connection-state.md)
 - [Three harmless statements fail with 0A000](serving/conservative-cursor-and-escape-refusals.md)
@@ -338,6 +359,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A damaged relation cache file changed answers](serving/damaged-relation-cache-file.md)
 - [A table scan still derived bounds from `date_sub`](serving/date-sub-bounds-in-scans.md)
 - [DATA-17: a dbt seed cut text to its type's length](serving/dbt-seed-cut-text.md)
+- [DATA-17: A dbt seed padded a bit string](serving/dbt-seed-padded-bits.md)
 - [SEC-2: deeply nested JSON ended a gateway or every replica](serving/deep-json.md)
 - [STOP-19: a deleted cache directory stopped a gateway's views](serving/deleted-cache.md)
 - [ANS-12: DISTINCT ON dropped the rows of unnest](serving/distinct-on-unnest.md)
@@ -364,7 +386,10 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A join failed if its key called a function of the gateway](serving/join-key-with-gateway-function.md)
 - [Each killed private PostgreSQL leaked a System V segment](serving/leaked-system-v-segments.md)
 - [`LIMIT` over a lateral call was wrong for some calls, and slow for the others](serving/limit-over-a-lateral-call.md)
+- [MEMORY-6: loading a wide view passed the memory limit](serving/load-of-a-wide-view.md)
+- [Long queries blocked every large query](serving/long-queries-block-large-class.md)
 - [One view returned another's rows](serving/long-view-names.md)
+- [MEMORY-1: query nodes passed their memory limit by half](serving/memory-past-the-limit.md)
 - [LEAK-2: a row filter with a misspelled view name was ignored](serving/misspelled-row-filter.md)
 - [NaN in a struct was sent as invalid JSON](serving/nested-nan-is-invalid-json.md)
 - [A gateway denied a view that another had just created](serving/new-view-unknown-to-another-gateway.md)
@@ -382,6 +407,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [STOP-30: a query's thread at low priority stalled the gateway](serving/priority-inversion.md)
 - [ANS-10: a flipped bit in the gateway's PostgreSQL changed answers](serving/private-postgres-checksums.md)
 - [STOP-13: queries failed at the swap of an edit](serving/queries-fail-at-swap.md)
+- [Queries that were right on release 0.4.0 failed after the fixes of source types](serving/queries-refused-for-source-types.md)
 - [A constant that equals a key of `ROLLUP` became NULL](serving/query-constant-grouping-key.md) *(superseded in part)*
 - [`string_agg(DISTINCT ...)` failed for an argument that can fail](serving/query-distinct-aggregate-of-a-fallible-argument.md)
 - [`mode()` of `greatest` or `least` of constants fails](serving/query-mode-of-constants.md)
@@ -397,6 +423,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [A RANGE frame of months had other rows than PostgreSQL's](serving/range-frame-of-months.md)
 - [DATA-11: a read went back after a subscription](serving/read-went-back-after-a-subscription.md)
 - [Three faults of reader processes and their shared state](serving/readers-and-shared-results.md)
+- [STALL-5: one replica refused queries while the other was idle](serving/refusal-beside-an-idle-replica.md)
 - [A removed view was still served at an earlier version](serving/removed-view-moves-backward.md)
 - [STOP-1: renaming a view by case ended the gateways](serving/rename-by-case.md)
 - [STOP-35: repeated arguments counted against the limit](serving/repeated-function-arguments.md)
@@ -404,9 +431,12 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [After SET TimeZone, a repeated time literal had two values](serving/repeated-time-literal.md)
 - [Reverting a rename by case hid the view until a restart](serving/reverted-rename-by-case.md)
 - [A rollup ignored a condition that the kernel could not apply](serving/rollup-ignores-residual-condition.md)
+- [A row filter on an array of an enum accepts an unknown label (open)](serving/row-filter-on-an-enum-array.md)
 - [LEAK-1: row filters showed hidden rows](serving/row-filters-and-source-types.md)
 - [QUERY-3: a saved `PIVOT` was stored as reading nothing](serving/saved-pivot-had-no-inputs.md)
+- [QUERY-2: A saved query took its caller's column for a table's whole row](serving/saved-query-took-a-column-for-a-row.md)
 - [QUERY-2: a saved query took a removed column from its caller](serving/saved-query-took-an-outer-column.md)
+- [OTHER-3: a dbt seed with `10.00` failed](serving/seed-of-whole-decimals.md)
 - [SEC-3: a series or a value outside the memory limit](serving/series-memory.md)
 - [`generate_series(min(id), max(id))` failed above 100,000 values](serving/series-of-one-input-row.md)
 - [`LIMIT` reads the whole of a large series (open)](serving/series-under-limit.md)
@@ -424,6 +454,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [wait_for returned without an appended shard's commits](serving/wait-for-appended-shard.md)
 - [ANS-5: wait_for skipped views that were being loaded](serving/wait-for-loading-view.md)
 - [ANS-6: wait_for compared positions of different logs](serving/wait-for-replaced-log.md)
+- [STALL-4: scans that waited for memory starved lookups](serving/waiting-scans-starve-lookups.md)
 
 ## storage
 
@@ -450,8 +481,10 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [The renewal of a lease confirmed a backup that lacked commits](storage/renewal-confirmed-a-backup.md)
 - [A replaced machine took reads back, and its `drop` destroyed the running pipeline](storage/replaced-machine-uses-the-objects.md)
 - [The detection of a restore failed queries during an outage, and missed the newest commits](storage/restore-detection-during-outages-and-stops.md) *(superseded in part)*
+- [Open: `crossfeed restore` discards the served build of a view whose edit is unfinished](storage/restore-during-an-edit.md)
 - [Open: `crossfeed restore` ends every subscriber's resumption](storage/restore-ends-resumption.md)
 - [DATA-10, HANG-1: the restore of a running copy lost changes, crashed the coordinator, or failed](storage/restore-of-a-running-copy.md)
+- [DATA-20: after its fix, a restored backup still took reads back in three ways](storage/restore-still-takes-reads-back.md)
 - [A gateway continued its saved rows in the history of a restored backup](storage/restored-backup-repeats-manifest-names.md)
 - [Leads about restored, copied, dropped and lost storage](storage/restored-etcd-and-copied-pipelines.md)
 - [Restored metadata took readers back](storage/restored-metadata-starts-a-new-era.md) *(superseded in part)*
@@ -463,6 +496,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 
 - [TEST-1 to TEST-3: fault checks that could not fail](testing/fault-checks.md)
 - [TEST-4: with 0.6 cores, the fault tests never reached their first fault](testing/fault-tests-without-cpu.md)
+- [Stalls, excess memory and stops of release 0.4.0 that stay open](testing/open-bugs-of-0-4-0.md)
 - [Tests that read a replaced view, or a log that was being deleted](testing/tests-of-replaced-system-views.md)
 - [The tests of stored formats failed on Debian 12's Python](testing/tests-on-python-3-11-2.md)
 
@@ -474,7 +508,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [Capture assigned a Valkey stream to the wrong database](valkey/database-from-an-earlier-fork.md)
 - [DATA-22: a detached replica kept its primary's rows if its keys were written again](valkey/detached-replica-with-rewritten-keys.md)
 - [ROW-24 again: a detached replica with slots inherited a stored copy](valkey/detached-replica-with-slots.md)
-- [ROW-24: a detached replica inherited its primary's stored copy](valkey/detached-replica.md)
+- [ROW-24: a detached replica inherited its primary's stored copy](valkey/detached-replica.md) *(superseded in part)*
 - [ROW-25: a failed primary without slots was assumed to have no keys](valkey/failed-importer.md)
 - [ROW-41: a Valkey failover takes published writes out of a view](valkey/failover-loses-writes.md) *(superseded)*
 - [A Valkey failover removed served rows](valkey/failover-removes-served-rows.md) *(superseded in part)*
@@ -500,6 +534,7 @@ Each has the trigger, the cause, the failed attempts, and the cost of the fix.
 - [Repeated slot migrations with kills of capture](valkey/repeated-migrations.md)
 - [A Valkey replica that restarted from an older RDB reverted rows](valkey/replica-behind-the-position.md)
 - [A Valkey cluster's replica stays bypassed after it has caught up, and a failover removes served rows](valkey/replica-stayed-bypassed.md)
+- [Replicas behind one address counted as one](valkey/replicas-behind-one-address.md)
 - [STOP-21: resharding restarted a scan for each slot](valkey/reshard-rescans.md)
 - [A restarted Valkey replica was scanned while it was late](valkey/restarted-replica-is-scanned-while-late.md) *(superseded in part)*
 - [STOP-23: capture stayed on the old primary until a failover had ended](valkey/sentinel-old-address.md)

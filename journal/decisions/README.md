@@ -162,6 +162,7 @@ Each has the problem, the options, their figures and the choice.
 - [Audit of the promises](testing/audit.md) *(superseded in part)*
 - [Baseline](testing/baseline.md)
 - [What the correctness fixes cost](testing/cost-of-correctness-fixes.md)
+- [What the first fixes of release 0.5.0 cost](testing/cost-of-the-fixes-of-release-0-5.md)
 - [The fault matrix after the correctness fixes](testing/fault-matrix.md)
 - [Figures of earlier releases](testing/figures-of-earlier-releases.md)
 - [Figures of release 0.4.0](testing/figures-of-release-0-4.md)

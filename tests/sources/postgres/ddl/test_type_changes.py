@@ -75,6 +75,13 @@ def test_output_gains_a_value_in_place_only_if_its_origin_is_certain(schemas):
     assert [column.source_type.labels for column in build.plan.columns] == [("new", "paid", "lost")] * 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a view stores an array of an enum as text[]")
+def test_array_output_keeps_the_labels_that_a_row_filter_must_check(schemas):
+    schemas.execute("ALTER TABLE eu.orders ADD states eu.state[]")
+    [build] = plan_builds(schemas, "SELECT states FROM erp.eu.orders")
+    assert build.plan.columns[0].source_type is not None
+
+
 @pytest.mark.parametrize("dialect", ["duckdb", "postgres"])
 def test_new_value_outdates_exactly_the_plans_that_depend_on_its_enum(database, dialect):
     database.execute("""
