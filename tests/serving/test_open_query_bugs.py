@@ -14,6 +14,29 @@ from tests.serving.shards import ShardedGateway
 pytestmark = pytest.mark.integration
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="DuckDB does not count one value")
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "strlen(repeat('x', 300000) || i)",
+        "strlen(list_reduce(range(i, i + 17)::VARCHAR[], lambda text, item: text || text))",
+        "strlen(printf('%' || (300000 + i) || 'd', i))",
+        "strlen(repeat('x', 300000 + i))" + " + i" * 100,
+    ],
+    ids=["operator", "list_reduce", "computed_format", "deep_query"],
+)
+def test_concatenation_just_beyond_the_memory_limit_is_refused(tmp_path, monkeypatch, expression):
+    # The watchdog can cancel the query only after the vector is built, and only if it polls in time.
+    monkeypatch.setattr("crossfeed.serving.watchdog.POLL_INTERVAL_SECONDS", 3600)
+    sql = f"SELECT sum({expression}) FROM range(2000) t(i)"
+    with (
+        Gateway(tmp_path, memory_limit="512MB", dialect="duckdb") as gateway,
+        gateway.connect() as connection,
+        pytest.raises(psycopg.Error),
+    ):
+        connection.execute(sql)
+
+
 @pytest.mark.xfail(strict=True, raises=psycopg.NotSupportedError, reason="a FETCH computes later rows too")
 def test_expression_of_a_half_read_cursor_follows_a_new_time_zone(connection):
     connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT 'epoch'::timestamptz::text FROM freight; FETCH c")

@@ -53,6 +53,7 @@ Five cores of a shared machine, one run each. The hypervisor took up to 32% of t
 | Also with smaller batches, and the first estimate of the fixed cost | 9.3 s | 86 s |
 | With the estimate from four versions | 13.1 s | 73 s |
 | The final code, which gives up after three parts | 12.7 s | 24 s |
+| The same on 12 cores, beside one other script | 14.6 s | 26 s |
 
 Before that last rule, I also ran two variants at twice the rows, with no run of the old code to compare. Without `peaks`, the other source lagged by 8.8 s, and the backlog took 47 s.
 Without `medians` too, and as one transaction, that was 8.1 and 55 s. Each part cost about 2 s however small, and the deadline then raised the target. **So no real run has shown a lag
